@@ -4,6 +4,7 @@
 #include "etcd/etcd_backup.h"
 #include "etcd/etcd_invocation.h"
 #include "etcd/startup_check.h"
+#include "meta/schema.h"
 
 namespace stripeflow {
 namespace {
@@ -62,7 +63,7 @@ class BackupCommand final : public EtcdCommand {
       const std::string& path = member_.data_directory;
       output_directory_ = path.substr(0, path.find_last_not_of('/') + 1) + "-backups";
     }
-    return BackUpEtcdMember(member_, output_directory_, keep_count_);
+    return BackUpEtcdMember(member_, output_directory_, keep_count_, meta::kServers.GetRange());
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <cstdlib>
 
 #include "cli/command.h"
 #include "cli/command_line.h"
@@ -100,6 +101,10 @@ void RaiseDescriptorLimit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// gRPC's default resolver waits for DNS even for a name in /etc/hosts. It has no other setting than
+// this variable, which must be set before any thread starts.
+void SelectSystemResolver() { ::setenv("GRPC_DNS_RESOLVER", "native", 0); }
+
 }  // namespace
 }  // namespace stripeflow
 
@@ -111,8 +116,11 @@ int main(int argc, char** argv) {
     arguments.emplace_back("--help");
   }
   const stripeflow::CommandEntry* entry = stripeflow::TakeCommand(arguments);
-  // The command of `run` would inherit the limit.
-  if (entry != nullptr && entry->description.name != "run") stripeflow::RaiseDescriptorLimit();
+  // The command of `run` would inherit the limit and the variable.
+  if (entry != nullptr && entry->description.name != "run") {
+    stripeflow::RaiseDescriptorLimit();
+    stripeflow::SelectSystemResolver();
+  }
   try {
     return entry != nullptr ? stripeflow::RunCommand(*entry, arguments)
                             : stripeflow::RunWithoutCommand(arguments);

@@ -250,6 +250,12 @@ std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterS
   for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, findings);
   CheckRebuildRoom(snapshot, findings);
   if (!snapshot.metadata_status.ok()) return findings;
+  if (snapshot.view.servers.empty()) {
+    findings.push_back(
+        {"servers", Severity::kError, "etcd lists no storage server",
+         "in a new cluster start one, and otherwise mount etcd's disks or restore its backup"});
+    return findings;
+  }
   CheckMetadataSpace(monitor, findings);
   CheckBlockedFiles(monitor, snapshot, findings);
   CheckDamage(monitor, snapshot, findings);

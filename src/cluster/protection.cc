@@ -34,6 +34,7 @@ std::string FindServerExposure(const ClusterView& view, const ServerSnapshot& se
 std::string FindExposure(const ClusterSnapshot& snapshot) {
   if (!snapshot.metadata_status.ok()) return "the metadata service does not answer";
   if (snapshot.settings.redundancy != Redundancy::kParity) return "the cluster has no parity";
+  if (snapshot.servers.empty()) return "etcd lists no storage server";
   for (const auto* servers : {&snapshot.servers, &snapshot.retired_servers}) {
     for (const ServerSnapshot& server : *servers) {
       std::string exposure = FindServerExposure(snapshot.view, server);

@@ -27,8 +27,17 @@ constexpr Duration kBarrierTimeout = 8s;
 constexpr Duration kAttemptTimeout = 4s;
 constexpr Duration kRetryDelay = 200ms;
 
+// The snapshots of an etcd that has started without its data would replace those that have it.
+Task<Status> CheckHasServer(EtcdClient& client, std::size_t index, KeyRange server_keys) {
+  server_keys.limit = 1;
+  const Transaction read{.reads = {server_keys}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result,
+                         co_await client.Execute(index, read, kAttemptTimeout));
+  co_return result.ranges[0].entries.empty() ? Status(ESTALE, kNoServerMessage) : Status();
+}
+
 // A member saves a snapshot of its own database, even if that is far behind the others.
-Status CheckMemberIsCurrent(const EtcdMember& member) {
+Status CheckMemberIsCurrent(const EtcdMember& member, const KeyRange& server_keys) {
   SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
   SF_ASSIGN_OR_RETURN(const auto client, EtcdClient::Create(*loop, member.client_addresses,
                                                             member.certificate_directory));
@@ -36,10 +45,13 @@ Status CheckMemberIsCurrent(const EtcdMember& member) {
   while (true) {
     const Result<RollbackRecord> record =
         loop->RunTask(ReadRollbackRecord(*client, member.index, kAttemptTimeout));
-    if (record.ok() && record->description.empty()) return {};
-    if (record.ok()) return MakeError(ESTALE, "etcd was rolled back: {}", record->description);
+    if (record.ok() && !record->description.empty())
+      return MakeError(ESTALE, "etcd was rolled back: {}", record->description);
+    Status status = record.status();
+    if (status.ok()) status = loop->RunTask(CheckHasServer(*client, member.index, server_keys));
+    if (status.ok() || status.code() == ESTALE) return status;
     if (loop->Now() >= deadline) {
-      return record.status().WithContext("cannot confirm that the member has the latest changes");
+      return status.WithContext("cannot confirm that the member has the latest changes");
     }
     std::this_thread::sleep_for(kRetryDelay);
   }
@@ -102,12 +114,12 @@ Status RemoveOldSnapshots(const std::string& output_directory, std::size_t keep_
 }  // namespace
 
 Status BackUpEtcdMember(const EtcdMember& member, const std::string& output_directory,
-                        std::size_t keep_count) {
+                        std::size_t keep_count, const KeyRange& server_keys) {
   SF_RETURN_IF_ERROR(EnsureDirectory(output_directory, 0700));
   SF_RETURN_IF_ERROR(CheckFreeSpace(member, output_directory));
   const std::string path = fmt::format("{}/{}{:%Y%m%dT%H%M%SZ}.db", output_directory, kNamePrefix,
                                        fmt::gmtime(std::time(nullptr)));
-  SF_RETURN_IF_ERROR(CheckMemberIsCurrent(member));
+  SF_RETURN_IF_ERROR(CheckMemberIsCurrent(member, server_keys));
   SF_RETURN_IF_ERROR(SaveSnapshot(member, path));
   return RemoveOldSnapshots(output_directory, keep_count);
 }

@@ -12,6 +12,11 @@ namespace stripeflow {
 // Absent in a cluster whose etcd never lost an acknowledged change.
 inline constexpr const char* kRollbackKey = "/stripeflow/rollback";
 
+// Why a cluster without storage servers is neither served nor backed up.
+inline constexpr const char* kNoServerMessage =
+    "etcd lists no storage server; in a new cluster start one, and otherwise mount etcd's disks or "
+    "restore its backup";
+
 // The metadata services write it, and a starting etcd member reads it.
 struct RollbackRecord {
   // The Unix time in microseconds at which the last restore was accepted.

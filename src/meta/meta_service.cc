@@ -6,6 +6,7 @@
 #include <map>
 
 #include "etcd/log_ordered_store.h"
+#include "etcd/rollback_record.h"
 #include "meta/append_versions.h"
 #include "meta/batching_store.h"
 #include "meta/cluster_settings.h"
@@ -264,6 +265,11 @@ class RunningService final : public MetaService {
 
   template <typename Reply>
   Task<Result<Reply>> RunIfConfirmed(Task<Result<Reply>> call) {
+    if (expects_position_keepers_ && views_.cached_view().servers.empty()) {
+      SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+      // Only a server's disk tells a new cluster from one whose etcd has lost its data.
+      if (view->servers.empty()) co_return Status(kMetaUnavailableError, kNoServerMessage);
+    }
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
     Result<Reply> reply = co_await call;
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());

@@ -20,6 +20,19 @@ bool IsRetryable(const Status& error) {
          error.code() == EBUSY || error.code() == ETIMEDOUT;
 }
 
+// A service with another key or wire format counts as unreachable, until every service has refused
+// the call. `handshake_errors` has an entry for each service.
+Task<Result<ByteVector>> DeferHandshakeError(Task<Result<ByteVector>> attempt,
+                                             const Channel& channel, std::size_t index,
+                                             std::vector<Status>& handshake_errors) {
+  Result<ByteVector> reply = co_await attempt;
+  const int code = reply.status().code();
+  const bool is_refused = (code == EACCES || code == EPROTONOSUPPORT) && !channel.GetIdentity();
+  handshake_errors[index] = is_refused ? reply.status() : Status();
+  if (!is_refused || std::ranges::none_of(handshake_errors, &Status::ok)) co_return reply;
+  co_return Status(ENOTCONN, reply.status().message());
+}
+
 }  // namespace
 
 MetaClient::MetaClient(EventLoop& loop, Network& network, const Credentials& credentials,
@@ -65,15 +78,25 @@ Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector bo
   // A copy must still have time to finish.
   const TimePoint probe_end_time =
       loop_.Now() + std::min(probe_duration, (std::max(deadline, loop_.Now()) - loop_.Now()) / 4);
+  std::vector<Status> handshake_errors(channels_.size());
   Task<Result<ByteVector>> call = failover_.Call<ByteVector>(
-      [&](std::size_t index) { return SendAttempt(index, type, body, probe_end_time); }, deadline,
-      [this](std::size_t index) { return probe_times_[index].response_time; });
+      [&](std::size_t index) {
+        return DeferHandshakeError(SendAttempt(index, type, body, probe_end_time),
+                                   *channels_[index], index, handshake_errors);
+      },
+      deadline, [this](std::size_t index) { return probe_times_[index].response_time; });
   Result<ByteVector> reply = co_await call;
   if (reply.status().code() != ETIMEDOUT) co_return reply;
   std::vector<std::string> addresses;
   for (const auto& channel : channels_) addresses.push_back(channel->address());
-  co_return reply.status().WithContext(
-      fmt::format("call to the metadata service at {} timed out", fmt::join(addresses, ",")));
+  std::string message = reply.status().message();
+  for (const Status& error : handshake_errors) {
+    if (!error.ok() && error.message() != reply.status().message())
+      message += "; " + error.message();
+  }
+  co_return Status(ETIMEDOUT, message)
+      .WithContext(
+          fmt::format("call to the metadata service at {} timed out", fmt::join(addresses, ",")));
 }
 
 // No outcome expires before `deadline`. So until then, kOutdatedEpochError shows that no copy was

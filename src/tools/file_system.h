@@ -17,6 +17,7 @@ namespace stripeflow {
 inline constexpr std::string_view kClusterPrefix = "sf:";
 inline constexpr const char* kStandardInputPath = "/dev/stdin";
 inline constexpr const char* kStandardOutputPath = "/dev/stdout";
+inline constexpr std::string_view kDescriptorPathPrefix = "/dev/fd/";
 
 class FileAccess {
  public:
@@ -86,7 +87,7 @@ class FileSystem {
   virtual Status CreateSymlink(const std::string& target, const std::string& path) = 0;
   // Returns EINVAL for any other type of file.
   virtual Result<Symlink> ReadSymlink(const std::string& path) = 0;
-  // Whether `path` leads to a pipe or a device, or is one of the standard streams under /dev.
+  // Whether `path` leads to a pipe or a device, or names a descriptor under /dev.
   virtual bool IsStream(const std::string& /*path*/) { return false; }
   virtual ClientStatistics GetStatistics() const { return {}; }
 };

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <climits>
 
 #include "base/durable_directory.h"
@@ -41,7 +42,13 @@ FileAttributes ToAttributes(const struct stat& status) {
 std::optional<int> FindStandardStream(const std::string& path) {
   if (path == kStandardInputPath) return STDIN_FILENO;
   if (path == kStandardOutputPath) return STDOUT_FILENO;
-  return std::nullopt;
+  if (!path.starts_with(kDescriptorPathPrefix)) return std::nullopt;
+  const char* const end = path.data() + path.size();
+  int descriptor = -1;
+  if (std::from_chars(path.data() + kDescriptorPathPrefix.size(), end, descriptor).ptr != end)
+    return std::nullopt;
+  // One with FD_CLOEXEC was not inherited, so for the caller it is not open.
+  return ::fcntl(descriptor, F_GETFD) == 0 ? descriptor : -1;
 }
 
 // Sets the mode last, since it may deny access.

@@ -33,12 +33,18 @@ class PathWalk {
     return Location{std::move(directory), rest.empty() ? "." : std::string(rest)};
   }
 
-  Result<Location> FollowSymlinks(const Location& location) {
+  Result<Location> FollowSymlinks(const Location& location, bool stops_at_descriptor = false) {
     SF_ASSIGN_OR_RETURN(Location entry, ResolveEntry(location));
+    if (stops_at_descriptor &&
+        entry.ToString() == fmt::format("/proc/{}/fd/{}", ::getpid(), entry.path)) {
+      return Location{CreateLocalFileSystem(),
+                      fmt::format("{}{}", kDescriptorPathPrefix, entry.path)};
+    }
     const Result<Symlink> link = ReadSymlink(entry);
     if (link.status().code() == EINVAL || link.status().code() == ENOENT) return entry;
     SF_RETURN_IF_ERROR(link);
-    SF_ASSIGN_OR_RETURN(Location target, FollowSymlinks({entry.directory, link->target}));
+    SF_ASSIGN_OR_RETURN(Location target,
+                        FollowSymlinks({entry.directory, link->target}, stops_at_descriptor));
     SF_RETURN_IF_ERROR(CheckTarget(entry, *link, target));
     return target;
   }
@@ -116,6 +122,10 @@ Result<Location> ResolveParent(const Location& location) {
 
 Result<Location> FollowSymlinks(const Location& location) {
   return PathWalk().FollowSymlinks(location);
+}
+
+Result<Location> ResolveOutputPath(const Location& location) {
+  return PathWalk().FollowSymlinks(location, /*stops_at_descriptor=*/true);
 }
 
 Result<DirectoryPtr> ResolveDirectory(const Location& location) {

@@ -12,6 +12,9 @@ namespace stripeflow {
 Result<Location> ResolveParent(const Location& location);
 // Also follows symbolic links in the last component. The name in the result need not exist.
 Result<Location> FollowSymlinks(const Location& location);
+// The same for a file to write. A link to an inherited descriptor N gives the stream /dev/fd/N,
+// since a replacement of its file would detach the descriptor.
+Result<Location> ResolveOutputPath(const Location& location);
 Result<DirectoryPtr> ResolveDirectory(const Location& location);
 // Returns null if `location` is missing or not a directory.
 Result<DirectoryPtr> FindDirectory(const Location& location);

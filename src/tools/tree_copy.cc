@@ -13,11 +13,15 @@ namespace stripeflow {
 namespace {
 
 // Follows symbolic links, except those that stand for a standard stream.
-Result<Location> ResolveOperand(const Location& location) {
+Result<Location> ResolveOperand(const Location& location, bool is_target = false) {
   const bool is_standard =
       location.path == kStandardInputPath || location.path == kStandardOutputPath;
   if (is_standard && location.directory->IsStream(location.path)) return location;
-  return FollowSymlinks(location);
+  return is_target ? ResolveOutputPath(location) : FollowSymlinks(location);
+}
+
+Status MakeNotDirectoryError(const Location& location) {
+  return MakeError(ENOTDIR, "{} is not a directory", location.ToString());
 }
 
 Result<FileAttributes> GetSourceAttributes(const Location& source) {
@@ -53,8 +57,9 @@ class CopyPlan {
     if (!target_paths_.insert(target.path).second) {
       return MakeError(EINVAL, "two sources would be copied to {}", target.ToString());
     }
-    SF_ASSIGN_OR_RETURN(copy.target, ResolveOperand(target));
+    SF_ASSIGN_OR_RETURN(copy.target, ResolveOperand(target, /*is_target=*/true));
     if (S_ISDIR(copy.attributes.mode)) return AddTree(copy);
+    if (target.path.ends_with('/')) return MakeNotDirectoryError(target);
     if (S_ISLNK(copy.attributes.mode)) {
       return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
     }
@@ -227,9 +232,7 @@ class CopyPlan {
 Result<CopySummary> CopyPaths(const std::vector<Location>& sources, const Location& destination,
                               bool is_recursive, const CopyOptions& options) {
   SF_ASSIGN_OR_RETURN(const DirectoryPtr directory, FindDirectory(destination));
-  if (!directory && (sources.size() > 1 || (destination.path.ends_with('/') && !is_recursive))) {
-    return MakeError(ENOTDIR, "{} is not a directory", destination.ToString());
-  }
+  if (!directory && sources.size() > 1) return MakeNotDirectoryError(destination);
   CopyPlan plan(is_recursive, options);
   for (const Location& source : sources) {
     std::string name = GetBaseName(source.path);

@@ -155,6 +155,29 @@ TEST_F(FileToolsTest, PipesAndDevicesAreStreamed) {
   EXPECT_EQ(fs::file_size(path), 2 * (9 * kMiB + 5));
 }
 
+TEST_F(FileToolsTest, ACopyToADescriptorDoesNotReplaceItsFile) {
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", WriteLocalFile("input", 100), "sf:/file"})));
+  const std::string link_path = cluster_.GetScratchPath("link");
+  fs::create_symlink("/dev/stdout", link_path);
+  for (const std::string& target :
+       Arguments{"/dev/fd/1", "/dev/fd/3", "/proc/self/fd/3", "/dev/stderr", link_path}) {
+    const std::string path = WriteLocalFile("output", 10);
+    const std::string script =
+        fmt::format(R"(exec >>"$1" 2>&1 3>&1; "$0" cp sf:/file {} && printf x)", target);
+    EXPECT_TRUE(IsOk(RunScript(script, path))) << target;
+    EXPECT_EQ(fs::file_size(path), 111) << target;
+  }
+  // The command's own descriptors are not the caller's.
+  EXPECT_TRUE(FailsWith(RunScript(R"("$0" cp sf:/file /dev/fd/3 3>&-)", ""), "/dev/fd/3"));
+}
+
+TEST_F(FileToolsTest, ATrailingSlashCreatesOnlyADirectory) {
+  const std::string path = WriteLocalFile("input", 100);
+  EXPECT_TRUE(FailsWith(cluster_.Run({"cp", "-r", path, "sf:/missing/"}), "not a directory"));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/source"})));
+  EXPECT_TRUE(IsOk(cluster_.Run({"cp", "-r", "sf:/source", "sf:/missing/"})));
+}
+
 TEST_F(FileToolsTest, NamespaceCommandsReportWhatTheyDid) {
   ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "-p", "sf:/a/b", "sf:/a"})));
   EXPECT_TRUE(FailsWith(cluster_.Run({"mkdir", "sf:/a"}), "/a"));

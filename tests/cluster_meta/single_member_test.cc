@@ -57,6 +57,35 @@ TEST_F(SingleEtcdMemberTest, ALostChangeIsNoticedWhileItsWitnessesAreDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status.code(), ENOENT), "status.code()");
 }
 
+TEST_F(SingleEtcdMemberTest, AnEmptyDiskIsNeitherServedNorBackedUp) {
+  const std::string data_directory = cluster_.GetDataDirectory(Etcd(0));
+  const std::string unmounted_path = cluster_.GetScratchPath("unmounted");
+  ASSERT_TRUE(IsOk(loop_->RunTask(ConnectToMeta()->Call(create_, GetDeadline()))));
+  cluster_.Down();
+  std::filesystem::rename(data_directory, unmounted_path);
+  for (const ProcessName name : {Etcd(0), Meta(0), Server(0), Server(1)}) cluster_.Start(name);
+  const auto meta = ConnectToMeta();
+  Status status;
+  ASSERT_TRUE(WaitUntil([&] {
+    status = loop_->RunTask(meta->Call(LookupRequest{create_.path}, loop_->Now() + 1s)).status();
+    return status.code() != ETIMEDOUT ||
+           status.message().find("no storage server") != std::string::npos;
+  }));
+  EXPECT_EQ(status.code(), ETIMEDOUT);
+  EXPECT_TRUE(FailsWith(
+      cluster_.Run({"etcd", "backup", "--config", cluster_.directory().GetConfigPath(Etcd(0))}),
+      "no storage server"));
+  const nlohmann::json report = cluster_.GetStatus();
+  EXPECT_EQ(report["is_protected"], false);
+  EXPECT_THAT(report["problems"].dump(), testing::HasSubstr("no storage server"));
+
+  cluster_.Down();
+  cluster_.WipeDisk(Etcd(0));
+  std::filesystem::rename(unmounted_path, data_directory);
+  cluster_.Up();
+  EXPECT_TRUE(IsOk(WaitForLookup()));
+}
+
 INSTANTIATE_TEST_SUITE_P(ServersCrash, SingleEtcdMemberTest, testing::Bool());
 
 }  // namespace

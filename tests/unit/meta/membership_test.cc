@@ -224,6 +224,15 @@ TEST_F(MembershipTest, AWrongKeyIsRefused) {
   EXPECT_EQ(GetCode(GetClusterViewRequest()), EACCES);
 }
 
+TEST_F(MembershipTest, AServiceWithAWrongKeyCountsAsUnreachable) {
+  ASSERT_TRUE(StartService(0, {.cluster_key = {std::byte{1}}}).ok());
+  // Each client starts with a random service.
+  for (int index = 0; index < 20; ++index) {
+    client_ = StartClient(fmt::format("client{}", index));
+    EXPECT_EQ(GetCode(GetClusterViewRequest()), 0);
+  }
+}
+
 TEST_F(MembershipTest, ClientCachesTheViewForItsMaximumAge) {
   const auto get_server_count = [&](Duration max_age) {
     return (*RunTask(client_->meta.GetView(max_age, GetDeadline())))->servers.size();
