@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <filesystem>
+#include <regex>
 #include <set>
 #include <thread>
 
@@ -98,8 +99,10 @@ Status SaveSnapshot(const EtcdMember& member, const std::string& path) {
 Status RemoveOldSnapshots(const std::string& output_directory, std::size_t keep_count) {
   std::error_code error;
   std::set<fs::path, std::greater<>> paths;
+  const std::regex name_pattern(std::string(kNamePrefix) + R"(\d{8}T\d{6}Z\.db(\.part)?)");
   for (const fs::directory_entry& entry : fs::directory_iterator(output_directory, error)) {
-    if (entry.path().filename().string().starts_with(kNamePrefix)) paths.insert(entry.path());
+    if (std::regex_match(entry.path().filename().string(), name_pattern))
+      paths.insert(entry.path());
   }
   for (const fs::path& path : paths) {
     if (path.extension() == ".db" && keep_count > 0) {

@@ -297,8 +297,10 @@ TEST(LifecycleTest, BackupSavesAValidSnapshotAndKeepsOnlyTheLatestOnes) {
   const TestCluster cluster({"--servers", "1"});
   const std::string directory = cluster.GetDataDirectory(Etcd(0)) + "-backups";
   std::filesystem::create_directory(directory);
-  for (const char* name : {"notes", "stripeflow-etcd-2001.db", "stripeflow-etcd-2002.db",
-                           "stripeflow-etcd-2003.db.part"}) {
+  for (const char* name :
+       {"notes", "stripeflow-etcd-20000101T000000Z.db.gz", "stripeflow-etcd-20010101T000000Z.db",
+        "stripeflow-etcd-20020101T000000Z.db", "stripeflow-etcd-20030101T000000Z.db.part",
+        "stripeflow-etcd-2004-renamed.db"}) {
     ASSERT_TRUE(IsOk(RunCommand({"touch", directory + "/" + name})));
   }
   ASSERT_TRUE(IsOk(cluster.Run(
@@ -307,7 +309,9 @@ TEST(LifecycleTest, BackupSavesAValidSnapshotAndKeepsOnlyTheLatestOnes) {
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     names.insert(entry.path().filename());
   }
-  ASSERT_THAT(names, ::testing::ElementsAre("notes", "stripeflow-etcd-2002.db", HasSubstr("Z.db")));
+  ASSERT_THAT(names, ::testing::ElementsAre("notes", "stripeflow-etcd-20000101T000000Z.db.gz",
+                                            "stripeflow-etcd-20020101T000000Z.db",
+                                            "stripeflow-etcd-2004-renamed.db", HasSubstr("Z.db")));
   EXPECT_TRUE(IsOk(RunCommand({"etcdctl", "snapshot", "restore", directory + "/" + *names.rbegin(),
                                "--data-dir", cluster.GetScratchPath("restored")})));
 }
