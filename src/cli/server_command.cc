@@ -23,7 +23,8 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kMaxNetworkThreadCount = 64;
-// For a disk that fails within kMinServiceTime of its return. The systemd unit does not restart it.
+// For a disk that fails within kMinServiceTime of its return, or that has been replaced. The
+// systemd unit does not restart it.
 constexpr int kFailingDiskStatus = 3;
 constexpr Duration kMinServiceTime = 60min;
 
@@ -91,12 +92,16 @@ class ServerCommand : public Command {
     SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
     Status status =
         RunServer(*loop).WithContext(fmt::format("server {}", server_options_.server_id));
-    if (!has_failing_disk_) return status;
-    spdlog::error("{}; check or replace the disk before the next start", status.message());
+    if (GetExitStatus() == 0) return status;
+    spdlog::error("{}; {}", status.message(),
+                  is_replaced_ ? "disable this server on this host"
+                               : "check or replace the disk before the next start");
     return {};
   }
 
-  int GetExitStatus() const override { return has_failing_disk_ ? kFailingDiskStatus : 0; }
+  int GetExitStatus() const override {
+    return has_failing_disk_ || is_replaced_ ? kFailingDiskStatus : 0;
+  }
 
  protected:
   ServerOptions server_options_;
@@ -193,6 +198,7 @@ class ServerCommand : public Command {
     server_ = &server;
     const ScopeExit forget_server([this] { server_ = nullptr; });
     const Status status = co_await server.Run();
+    is_replaced_ = status.code() == kSupersededError && server.GetStatus().incarnation == 0;
     server_options_.delayed_return_count = server.GetDelayedReturnCount();
     co_return status;
   }
@@ -200,6 +206,7 @@ class ServerCommand : public Command {
   StorageServer* server_ = nullptr;  // While it runs.
   bool is_stop_requested_ = false;
   bool has_failing_disk_ = false;
+  bool is_replaced_ = false;  // The registration was refused, since another disk has the server id.
   StoreOptions store_options_;
   std::size_t network_thread_count_ = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
   std::string data_directory_;

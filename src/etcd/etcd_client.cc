@@ -126,6 +126,19 @@ class GrpcClient final : public EtcdClient {
     co_return DecodeResponse(std::move(response), transaction.reads.size());
   }
 
+  Task<Result<RangeResult>> ReadLocally(std::size_t index, KeyRange range,
+                                        Duration timeout) override {
+    etcd::TransactionRequest request = EncodeTransaction({.reads = {range}});
+    request.mutable_operations(0)->mutable_read()->set_serializable(true);
+    auto call = Send<etcd::TransactionResponse>(index, kTransactionMethod,
+                                                request.SerializeAsString(), timeout);
+    SF_CO_ASSIGN_OR_RETURN(etcd::TransactionResponse response, co_await call);
+    SF_CO_ASSIGN_OR_RETURN(TransactionResult result, DecodeResponse(std::move(response), 1));
+    if (!result.is_applied)
+      co_return MakeError(EPROTO, "etcd refused the read of key={}", range.key);
+    co_return std::move(result.ranges[0]);
+  }
+
   Task<Result<EtcdMemberStatus>> GetStatus(std::size_t index, Duration timeout) override {
     auto call = Send<etcd::StatusResponse>(index, kStatusMethod, "", timeout);
     SF_CO_ASSIGN_OR_RETURN(const etcd::StatusResponse response, co_await call);

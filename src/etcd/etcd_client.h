@@ -35,6 +35,9 @@ class EtcdClient {
   // `index` selects one of `addresses`.
   virtual Task<Result<TransactionResult>> Execute(std::size_t index, const Transaction& transaction,
                                                   Duration timeout) = 0;
+  // Needs no majority, and may return old values. A member answers only once it has served.
+  virtual Task<Result<RangeResult>> ReadLocally(std::size_t index, KeyRange range,
+                                                Duration timeout) = 0;
   virtual Task<Result<EtcdMemberStatus>> GetStatus(std::size_t index, Duration timeout) = 0;
   virtual Task<Status> Compact(std::size_t index, Revision revision, Duration timeout) = 0;
   // The member at `index` must be the leader.

@@ -43,8 +43,11 @@ Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
   const bool is_original =
       stamp.ok() && stamp_time.ok() && *stamp_time == std::to_string(stamp->change_time_ns) &&
       log.change_time_ns <= std::max(log.modification_time_ns, stamp->change_time_ns);
+  const std::string snapshot_path = fmt::format("{}/member/snap/{:016x}-{:016x}.snap",
+                                                data_directory, log_end.term, log_end.index);
+  const bool is_restored = log_end.term == kInitialRaftTerm && ReadFileTimes(snapshot_path).ok();
   return MemberData{is_original ? MemberDataState::kOriginal : MemberDataState::kUnverified,
-                    log.modification_time_ns, log_end};
+                    log.modification_time_ns, log_end, is_restored};
 }
 
 Status StampMemberDirectory(const std::string& data_directory) {

@@ -16,10 +16,14 @@ enum class MemberDataState : std::uint8_t {
   kUnverified,
 };
 
+// Of the log of a new or restored member, until its first election.
+inline constexpr std::uint64_t kInitialRaftTerm = 1;
+
 struct MemberData {
   MemberDataState state = MemberDataState::kEmpty;
   std::int64_t last_write_unix_time_ns = 0;
   RaftPosition log_end;
+  bool is_restored = false;  // By "etcdctl snapshot restore", and it has got no entry since.
 };
 
 // Relies on the change time of files, which no copy can preserve.

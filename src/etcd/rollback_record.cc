@@ -3,14 +3,28 @@
 #include "etcd/etcd_client.h"
 
 namespace stripeflow {
+namespace {
+
+Result<RollbackRecord> DecodeRecord(const RangeResult& range) {
+  if (range.entries.empty()) return RollbackRecord();
+  return Decode<RollbackRecord>(AsBytes(range.entries[0].value));
+}
+
+}  // namespace
 
 Task<Result<RollbackRecord>> ReadRollbackRecord(EtcdClient& client, std::size_t index,
                                                 Duration timeout) {
   const Transaction read{.reads = {{kRollbackKey}}, .deletions = {{kAbsentKey}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result,
                          co_await client.Execute(index, read, timeout));
-  if (result.ranges[0].entries.empty()) co_return RollbackRecord();
-  co_return Decode<RollbackRecord>(AsBytes(result.ranges[0].entries[0].value));
+  co_return DecodeRecord(result.ranges[0]);
+}
+
+Task<Result<RollbackRecord>> ReadLocalRollbackRecord(EtcdClient& client, std::size_t index,
+                                                     Duration timeout) {
+  const KeyRange key{kRollbackKey};
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult range, co_await client.ReadLocally(index, key, timeout));
+  co_return DecodeRecord(range);
 }
 
 }  // namespace stripeflow

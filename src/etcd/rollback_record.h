@@ -34,5 +34,8 @@ class EtcdClient;
 // majority and has applied every entry that was committed before the call.
 Task<Result<RollbackRecord>> ReadRollbackRecord(EtcdClient& client, std::size_t index,
                                                 Duration timeout);
+// Reads the copy of the member at `index`, which may be old.
+Task<Result<RollbackRecord>> ReadLocalRollbackRecord(EtcdClient& client, std::size_t index,
+                                                     Duration timeout);
 
 }  // namespace stripeflow

@@ -186,7 +186,33 @@ class StartupCheck {
     return MakeError(EAGAIN, "the members with data to start");
   }
 
+  // A restored log starts with the same entries as any other, so etcd would apply that one's
+  // entries to the backup's database. The first restored member to run has seen that all are
+  // restored.
+  Status CheckPeersAreRestored(const PeerSurvey& survey) {
+    std::optional<std::size_t> unrestored_index;
+    std::size_t restored_count = 1;
+    for (const Peer& peer : survey.peers) {
+      const std::uint64_t term = FindLogEnd(peer).value_or(RaftPosition()).term;
+      if (term > kInitialRaftTerm) unrestored_index = peer.index;
+      if (term != kInitialRaftTerm) continue;
+      ++restored_count;
+      has_restored_peer_started_ |= peer.state == PeerState::kRunning;
+    }
+    if (has_restored_peer_started_ || restored_count == member_.peer_addresses.size()) return {};
+    if (!unrestored_index) {
+      return MakeError(EAGAIN,
+                       "all members to start on the restored backup; if the others serve, see "
+                       "\"Replace an etcd member\" in operations.md");
+    }
+    return MakeError(EMEDIUMTYPE,
+                     "data_directory={} was just restored from a backup, but the member at {} was "
+                     "not; restore all members, or see \"Replace an etcd member\" in operations.md",
+                     member_.data_directory, member_.peer_addresses[*unrestored_index]);
+  }
+
   Result<StartupPlan> CheckVoteIsSafe(const PeerSurvey& survey) {
+    if (data_.is_restored) SF_RETURN_IF_ERROR(CheckPeersAreRestored(survey));
     const bool is_election_overdue = loop_->Now() - running_count_change_time_ >= kElectionTime;
     const bool is_current = CheckReachesCommittedPosition(data_.log_end).ok();
     if (running_count_ >= majority_count_) {
@@ -197,6 +223,21 @@ class StartupCheck {
     } else if (running_count_ + survey.Count(PeerState::kCatchingUp) >= majority_count_) {
       return MakeError(EAGAIN, "another member to catch up");
     }
+    SF_ASSIGN_OR_RETURN(StartupPlan plan, CompareLogs(survey, is_current, is_election_overdue));
+    for (const Peer& peer : survey.peers) {
+      // One that has restarted too has not served since, so it would not answer.
+      if (peer.state != PeerState::kRunning || restarted_log_ends_.contains(peer.index)) continue;
+      SF_RETURN_IF_ERROR(CreateClient());
+      const Result<RollbackRecord> record =
+          loop_->RunTask(ReadLocalRollbackRecord(*client_, peer.index, kCallTimeout));
+      if (record.ok()) SF_RETURN_IF_ERROR(CheckNotDiverged(*record));
+    }
+    return plan;
+  }
+
+  // For a start without a serving majority.
+  Result<StartupPlan> CompareLogs(const PeerSurvey& survey, bool is_current,
+                                  bool is_election_overdue) const {
     const auto has_log_end = [&](const Peer& peer) {
       return peer.state != PeerState::kEmpty && FindLogEnd(peer).has_value();
     };
@@ -269,11 +310,16 @@ class StartupCheck {
                      member_.data_directory);
   }
 
-  // Its success also proves that a majority without this member has every committed entry.
-  Result<RollbackRecord> ReadRecordFromPeer(const PeerSurvey& survey) {
-    // A new client, because gRPC delays reconnections to members that were down.
+  // Each read gets a new client, because gRPC delays reconnections to members that were down.
+  Status CreateClient() {
     SF_ASSIGN_OR_RETURN(client_, EtcdClient::Create(*loop_, member_.client_addresses,
                                                     member_.certificate_directory));
+    return {};
+  }
+
+  // Its success also proves that a majority without this member has every committed entry.
+  Result<RollbackRecord> ReadRecordFromPeer(const PeerSurvey& survey) {
+    SF_RETURN_IF_ERROR(CreateClient());
     const auto peer = std::ranges::find(survey.peers, PeerState::kRunning, &Peer::state);
     return loop_->RunTask(ReadRollbackRecord(*client_, peer->index, kCallTimeout));
   }
@@ -307,6 +353,7 @@ class StartupCheck {
   std::unique_ptr<StartupListener> listener_;
   // By index, for the peers that were seen before they ran etcd.
   std::map<std::size_t, RaftPosition> restarted_log_ends_;
+  bool has_restored_peer_started_ = false;
   std::size_t answer_count_ = 0;
   TimePoint answer_count_change_time_;
   std::size_t running_count_ = 0;

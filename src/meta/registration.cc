@@ -42,7 +42,12 @@ Status CheckPredecessor(const RegisterRequest& request, const Stored<ServerRecor
   // A restore may have lost the registration by which this disk replaced the recorded one.
   const bool is_later_disk =
       restored_disk.exists() && request.disk_incarnation > restored_disk.value;
-  if (request.is_returning && request.disk_id != record.disk_id && !is_later_disk) {
+  // A replaced host that starts again must not wait for the next stop of its replacement.
+  const bool has_live_replacement = request.disk_incarnation != 0 && record.is_live &&
+                                    shard.acting_owner == kNoServer &&
+                                    request.address != record.address;
+  if ((request.is_returning || has_live_replacement) && request.disk_id != record.disk_id &&
+      !is_later_disk) {
     return MakeError(kSupersededError, "server={} was replaced by the process at {}",
                      request.server, record.address);
   }

@@ -144,6 +144,20 @@ TEST(LifecycleTest, ACancelledDrainRemovesItsCopiesBeforeItWaitsForAStoppedServe
   EXPECT_TRUE(IsOk(cancellation->Wait()));
 }
 
+TEST(LifecycleTest, AReplacedHostExitsForGoodBesideItsReplacement) {
+  const TestCluster cluster({"--servers", "3", "--lease-duration", "5s"});
+  const std::string old_directory = cluster.GetScratchPath("old");
+  cluster.Stop(Server(2));
+  std::filesystem::rename(cluster.GetDataDirectory(Server(2)), old_directory);
+  cluster.Up();
+  cluster.WaitUntilHealthy();
+  const CommandResult result =
+      cluster.Run({"server", "--config", cluster.directory().GetPath("server-2.toml"),
+                   "--data-directory", old_directory, "--listen", "127.0.0.1:0"});
+  EXPECT_THAT(result.error_output, ::testing::HasSubstr("was replaced by the process at"));
+  EXPECT_EQ(result.exit_status, 3);
+}
+
 TEST(LifecycleTest, UpRefusesToStartWithoutTheDisks) {
   const TestCluster cluster({"--servers", "3"});
   ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));

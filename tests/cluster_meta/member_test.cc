@@ -99,6 +99,18 @@ class EtcdMemberTest : public EtcdFixture {
                             .certificate_directory = GetCertificateDirectory()};
     return std::make_unique<Subprocess>(member.GetArguments());
   }
+  // As after a rollback of the disks under running virtual machines. Only member 0 has /new.
+  std::array<std::unique_ptr<Subprocess>, 2> RollBackMembers1And2() {
+    CommitWithoutMember2();
+    PutSnapshotBack(Etcd(1));
+    std::array old_members = {StartWithoutCheck(1), StartWithoutCheck(2)};
+    const Transaction read{.reads = {{kRollbackKey}}};
+    EXPECT_TRUE(WaitUntil([&] {
+      const auto result = loop_->RunTask(client_->Execute(1, read, 1s));
+      return result.ok() && !result->ranges[0].entries.empty();
+    }));
+    return old_members;
+  }
   // Like a member with a hung disk, it lists the members and takes no part in Raft.
   std::unique_ptr<HttpListener> StartHungMember(std::uint32_t index) const {
     const CertificatePaths paths(GetCertificateDirectory());
@@ -309,16 +321,8 @@ TEST_F(EtcdMemberTest, TwoMembersServeAfterAPowerLossThatDestroysTheThird) {
   EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
 }
 
-// As after a rollback of the disks under running virtual machines.
 TEST_F(EtcdMemberTest, AnOldDiskThatVotesIsNotServedAndTheCurrentMemberIsKept) {
-  CommitWithoutMember2();
-  PutSnapshotBack(Etcd(1));
-  std::array old_members = {StartWithoutCheck(1), StartWithoutCheck(2)};
-  const Transaction read{.reads = {{kRollbackKey}}};
-  ASSERT_TRUE(WaitUntil([&] {
-    const auto result = loop_->RunTask(client_->Execute(1, read, 1s));
-    return result.ok() && !result->ranges[0].entries.empty();
-  }));
+  auto old_members = RollBackMembers1And2();
   const auto meta = ConnectToMeta();
   const LookupRequest lookup{{.path = "/new"}};
   EXPECT_EQ(loop_->RunTask(meta->Call(lookup, loop_->Now() + 1s)).status().code(), ETIMEDOUT);
@@ -331,6 +335,80 @@ TEST_F(EtcdMemberTest, AnOldDiskThatVotesIsNotServedAndTheCurrentMemberIsKept) {
   old_members = {};
   cluster_.Start(Etcd(0), {"--force-new-cluster"});
   EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+}
+
+TEST_F(EtcdMemberTest, TheCurrentMemberIsKeptIfTheOldOnesHaveLostTheirMajority) {
+  auto old_members = RollBackMembers1And2();
+  old_members[1].reset();
+  const auto hung_member = StartHungMember(2);
+  cluster_.Start(Etcd(0));
+  ASSERT_TRUE(WaitForMessage(Etcd(0), "may hold changes that they lack"));
+  EXPECT_TRUE(WaitUntil([&] { return !cluster_.FindPid(Etcd(0)); }));
+}
+
+// A known issue: a member that has not served since its start answers no read.
+TEST_F(EtcdMemberTest, TheCurrentMemberIsKeptBesideARestartedOldOne) {
+  RollBackMembers1And2();
+  const auto old_member = StartWithoutCheck(1);
+  cluster_.Start(Etcd(0));
+  ASSERT_TRUE(WaitUntil([&] { return !cluster_.FindPid(Etcd(0)) || HasStartedEtcd(Etcd(0)); }));
+  ExpectKnownFailure(cluster_.ReadLog(Etcd(0)).find("may hold changes") == std::string::npos,
+                     /*failure=*/true, /*success=*/false);
+}
+
+class RestoredMemberTest : public EtcdMemberTest {
+ protected:
+  RestoredMemberTest() {
+    EXPECT_TRUE(IsOk(cluster_.Run({"etcd", "backup", "--output-directory=" + backup_directory_,
+                                   "--config=" + cluster_.directory().GetPath("etcd-0.toml")})));
+  }
+  // Like the runbook.
+  void StartOnBackup(std::uint32_t index) const {
+    cluster_.WipeDisk(Etcd(index));
+    const std::vector<std::string>& peers = addresses_.etcd_peers;
+    ASSERT_TRUE(IsOk(RunCommand(
+        {"etcdctl", "snapshot", "restore",
+         std::filesystem::directory_iterator(backup_directory_)->path(),
+         "--data-dir=" + cluster_.GetDataDirectory(Etcd(index)),
+         fmt::format("--name=etcd-{}", index),
+         "--initial-advertise-peer-urls=https://" + peers[index],
+         fmt::format("--initial-cluster=etcd-0=https://{},etcd-1=https://{},etcd-2=https://{}",
+                     peers[0], peers[1], peers[2])})));
+    cluster_.Start(Etcd(index));
+  }
+
+  const std::string backup_directory_ = cluster_.GetScratchPath("backups");
+};
+
+TEST_F(RestoredMemberTest, ItRefusesTheLogOfAnOldMember) {
+  for (const std::uint32_t index : {0, 1, 2}) cluster_.Kill(Etcd(index));
+  StartOnBackup(0);
+  StartOnBackup(1);
+  cluster_.Start(Etcd(2));
+  for (const std::uint32_t index : {0, 1}) {
+    ASSERT_TRUE(WaitUntil([&] { return IsServing(index) || !cluster_.FindPid(Etcd(index)); }));
+    EXPECT_THAT(cluster_.ReadLog(Etcd(index)), HasSubstr("restore all members"));
+  }
+}
+
+TEST_F(RestoredMemberTest, ItWaitsBesideAServingMajority) {
+  cluster_.Kill(Etcd(0));
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(1); }));
+  StartOnBackup(0);
+  EXPECT_TRUE(WaitForMessage(Etcd(0), "Replace an etcd member"));
+  EXPECT_FALSE(IsServing(0));
+}
+
+TEST_F(RestoredMemberTest, ItWaitsUntilAnEmptyMemberIsRestored) {
+  for (const std::uint32_t index : {0, 1, 2}) cluster_.Kill(Etcd(index));
+  cluster_.WipeDisk(Etcd(0));
+  cluster_.Start(Etcd(0));
+  StartOnBackup(1);
+  StartOnBackup(2);
+  ASSERT_TRUE(WaitForMessage(Etcd(1), "all members to start on the restored backup"));
+  cluster_.Kill(Etcd(0));
+  StartOnBackup(0);
+  EXPECT_TRUE(WaitUntil([&] { return IsServing(0) && IsServing(1) && IsServing(2); }));
 }
 
 TEST_F(EtcdMemberTest, AMemberThatMissedARecoveryOfCopiesJoins) {

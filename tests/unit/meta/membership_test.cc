@@ -1,3 +1,4 @@
+#include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -120,6 +121,20 @@ TEST_F(MembershipTest, ReplacementWaitsUntilTheOldLeaseHasEnded) {
   EXPECT_GT(simulator_.Now(), lease_end);
   EXPECT_LT(simulator_.Now(), lease_end + 3s);
   EXPECT_EQ(GetCode(heartbeat), kSupersededError);
+}
+
+// A known issue: it looks like a disk that was mounted late.
+TEST_F(MembershipTest, AReplacedDiskIsRefusedWhileItsReplacementIsDown) {
+  RegisterRequest old_disk = MakeRegistration(0);
+  old_disk.disk_incarnation = Register(old_disk)->incarnation;
+  RegisterRequest replacement = MakeRegistration(1);
+  replacement.server = 0;
+  simulator_.RunFor(2 * kLeaseExpiryTime);
+  ASSERT_EQ(GetCode(HeartbeatRequest{0, Register(replacement)->incarnation}), 0);
+  EXPECT_EQ(Register(old_disk).status().code(), kSupersededError);
+  simulator_.RunFor(2 * kLeaseExpiryTime);
+  test::ExpectKnownFailure(Register(old_disk).status().code(), /*failure=*/0,
+                           /*success=*/kSupersededError);
 }
 
 TEST_F(MembershipTest, ReplacementOfADeadServerOutlastsRestartsOfTheServices) {
