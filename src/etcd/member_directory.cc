@@ -3,9 +3,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "base/durable_directory.h"
 #include "base/text_file.h"
+#include "etcd/etcdctl.h"
 #include "etcd/write_ahead_log.h"
 
 namespace stripeflow {
@@ -48,6 +50,14 @@ Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
   const bool is_restored = log_end.term == kInitialRaftTerm && ReadFileTimes(snapshot_path).ok();
   return MemberData{is_original ? MemberDataState::kOriginal : MemberDataState::kUnverified,
                     log.modification_time_ns, log_end, is_restored};
+}
+
+Result<std::string> ReadBackupRevision(const std::string& data_directory) {
+  const std::string path = data_directory + "/member/snap/db";
+  SF_ASSIGN_OR_RETURN(const std::string output, RunEtcdctl({"snapshot", "status", "--write-out=json", path}));
+  const auto status = nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
+  if (!status.contains("revision")) return MakeError(EPROTO, "etcdctl printed no revision for path={}", path);
+  return status["revision"].dump();
 }
 
 Status StampMemberDirectory(const std::string& data_directory) {

@@ -24,10 +24,14 @@ struct MemberData {
   std::int64_t last_write_unix_time_ns = 0;
   RaftPosition log_end;
   bool is_restored = false;  // By "etcdctl snapshot restore", and it has got no entry since.
+  std::string backup_revision;  // From ReadBackupRevision, if it is restored.
 };
 
 // Relies on the change time of files, which no copy can preserve.
 Result<MemberData> InspectMemberDirectory(const std::string& data_directory);
+
+// Returns the revision of the database of a stopped member, in decimal. It reads the whole file.
+Result<std::string> ReadBackupRevision(const std::string& data_directory);
 
 // Declares the present files the original ones. It creates the directory if necessary.
 Status StampMemberDirectory(const std::string& data_directory);

@@ -39,6 +39,7 @@ struct Peer {
   PeerState state = PeerState::kRunning;
   RaftPosition log_end;                                    // If it is waiting.
   nlohmann::json known_members = nlohmann::json::array();  // If it is running.
+  std::string backup_revision;  // If it is waiting after a restore.
 };
 
 struct PeerSurvey {
@@ -100,7 +101,7 @@ class StartupCheck {
     }
     if (response->status == kHttpStatusOfWaitingMember) {
       SF_ASSIGN_OR_RETURN(const auto log_end, Decode<RaftPosition>(AsBytes(response->body)));
-      return Peer{index, PeerState::kWaiting, log_end};
+      return Peer{.index = index, .state = PeerState::kWaiting, .log_end = log_end, .backup_revision = response->get_header_value(kBackupRevisionHeader)};
     }
     Peer running{index};
     running.known_members =
@@ -193,6 +194,9 @@ class StartupCheck {
     std::optional<std::size_t> unrestored_index;
     std::size_t restored_count = 1;
     for (const Peer& peer : survey.peers) {
+      if (!peer.backup_revision.empty() && peer.backup_revision != data_.backup_revision) {
+        return MakeError(EMEDIUMTYPE, "this member was restored at revision={}, but the one at {} at revision={}; restore all members from one backup", data_.backup_revision, member_.peer_addresses[peer.index], peer.backup_revision);
+      }
       const std::uint64_t term = FindLogEnd(peer).value_or(RaftPosition()).term;
       if (term > kInitialRaftTerm) unrestored_index = peer.index;
       if (term != kInitialRaftTerm) continue;
@@ -361,8 +365,11 @@ class StartupCheck {
 };
 
 Result<EtcdMember> PrepareMember(EtcdMember member) {
-  SF_ASSIGN_OR_RETURN(const MemberData data, InspectMemberDirectory(member.data_directory));
+  SF_ASSIGN_OR_RETURN(MemberData data, InspectMemberDirectory(member.data_directory));
   if (member.peer_addresses.size() > 1 && !member.forces_new_cluster) {
+    if (data.is_restored) {
+      SF_ASSIGN_OR_RETURN(data.backup_revision, ReadBackupRevision(member.data_directory));
+    }
     SF_ASSIGN_OR_RETURN(const StartupPlan plan, StartupCheck(member, data).Run());
     if (plan.log_source) SF_RETURN_IF_ERROR(CatchUpLog(member, *plan.log_source));
     member.missing_indexes = plan.missing_indexes;

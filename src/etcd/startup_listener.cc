@@ -31,6 +31,7 @@ Result<std::unique_ptr<StartupListener>> StartupListener::Create(const EtcdMembe
     const bool is_empty = data.state == MemberDataState::kEmpty;
     reply.status = is_empty ? kHttpStatusOfEmptyMember : kHttpStatusOfWaitingMember;
     if (!is_empty) reply.body = AsString(Encode(data.log_end));
+    if (data.is_restored) reply.set_header(kBackupRevisionHeader, data.backup_revision);
   });
   peer_server->Post(kRaftMessagePath, [self = listener.get()](const httplib::Request& request,
                                                               httplib::Response& reply) {

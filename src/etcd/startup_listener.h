@@ -15,6 +15,8 @@ inline constexpr const char* kMemberListPath = "/members";
 // The answers of a StartupListener on that path. etcd takes them for failed requests.
 inline constexpr int kHttpStatusOfEmptyMember = 204;
 inline constexpr int kHttpStatusOfWaitingMember = 202;  // The body is its encoded RaftPosition.
+// In that answer of a restored member: MemberData::backup_revision.
+inline constexpr const char* kBackupRevisionHeader = "Backup-Revision";
 
 // Occupies the ports of a member that may not vote yet. It tells the other members where this one's
 // log ends, and collects what they and the metadata services send.

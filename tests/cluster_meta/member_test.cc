@@ -358,7 +358,10 @@ TEST_F(EtcdMemberTest, TheCurrentMemberIsKeptBesideARestartedOldOne) {
 
 class RestoredMemberTest : public EtcdMemberTest {
  protected:
-  RestoredMemberTest() {
+  RestoredMemberTest() { ReplaceBackup(); }
+
+  void ReplaceBackup() const {
+    std::filesystem::remove_all(backup_directory_);
     EXPECT_TRUE(IsOk(cluster_.Run({"etcd", "backup", "--output-directory=" + backup_directory_,
                                    "--config=" + cluster_.directory().GetPath("etcd-0.toml")})));
   }
@@ -389,6 +392,21 @@ TEST_F(RestoredMemberTest, ItRefusesTheLogOfAnOldMember) {
     ASSERT_TRUE(WaitUntil([&] { return IsServing(index) || !cluster_.FindPid(Etcd(index)); }));
     EXPECT_THAT(cluster_.ReadLog(Etcd(index)), HasSubstr("restore all members"));
   }
+}
+
+TEST_F(RestoredMemberTest, ItRefusesAMemberWithAnotherBackup) {
+  cluster_.Kill(Etcd(1));
+  StartOnBackup(1);
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  ReplaceBackup();
+  for (const std::uint32_t index : {1, 0, 2}) {
+    if (cluster_.FindPid(Etcd(index))) cluster_.Kill(Etcd(index));
+  }
+  StartOnBackup(0);
+  cluster_.Start(Etcd(1));
+  EXPECT_TRUE(WaitUntil([&] {
+    return (cluster_.ReadLog(Etcd(0)) + cluster_.ReadLog(Etcd(1))).find("from one backup") != std::string::npos;
+  }));
 }
 
 TEST_F(RestoredMemberTest, ItWaitsBesideAServingMajority) {
