@@ -23,7 +23,7 @@ struct MemberData {
   MemberDataState state = MemberDataState::kEmpty;
   std::int64_t last_write_unix_time_ns = 0;
   RaftPosition log_end;
-  bool is_restored = false;  // By "etcdctl snapshot restore", and it has got no entry since.
+  bool is_restored = false;     // By "etcdctl snapshot restore", and it has got no entry since.
   std::string backup_revision;  // From ReadBackupRevision, if it is restored.
 };
 

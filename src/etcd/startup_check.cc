@@ -39,7 +39,7 @@ struct Peer {
   PeerState state = PeerState::kRunning;
   RaftPosition log_end;                                    // If it is waiting.
   nlohmann::json known_members = nlohmann::json::array();  // If it is running.
-  std::string backup_revision;  // If it is waiting after a restore.
+  std::string backup_revision;                             // If it is waiting after a restore.
 };
 
 struct PeerSurvey {
@@ -101,7 +101,10 @@ class StartupCheck {
     }
     if (response->status == kHttpStatusOfWaitingMember) {
       SF_ASSIGN_OR_RETURN(const auto log_end, Decode<RaftPosition>(AsBytes(response->body)));
-      return Peer{.index = index, .state = PeerState::kWaiting, .log_end = log_end, .backup_revision = response->get_header_value(kBackupRevisionHeader)};
+      return Peer{.index = index,
+                  .state = PeerState::kWaiting,
+                  .log_end = log_end,
+                  .backup_revision = response->get_header_value(kBackupRevisionHeader)};
     }
     Peer running{index};
     running.known_members =
@@ -195,7 +198,11 @@ class StartupCheck {
     std::size_t restored_count = 1;
     for (const Peer& peer : survey.peers) {
       if (!peer.backup_revision.empty() && peer.backup_revision != data_.backup_revision) {
-        return MakeError(EMEDIUMTYPE, "this member was restored at revision={}, but the one at {} at revision={}; restore all members from one backup", data_.backup_revision, member_.peer_addresses[peer.index], peer.backup_revision);
+        return MakeError(EMEDIUMTYPE,
+                         "this member was restored at revision={}, but the one at {} at "
+                         "revision={}; restore all members from one backup",
+                         data_.backup_revision, member_.peer_addresses[peer.index],
+                         peer.backup_revision);
       }
       const std::uint64_t term = FindLogEnd(peer).value_or(RaftPosition()).term;
       if (term > kInitialRaftTerm) unrestored_index = peer.index;

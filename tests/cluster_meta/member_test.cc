@@ -405,7 +405,8 @@ TEST_F(RestoredMemberTest, ItRefusesAMemberWithAnotherBackup) {
   StartOnBackup(0);
   cluster_.Start(Etcd(1));
   EXPECT_TRUE(WaitUntil([&] {
-    return (cluster_.ReadLog(Etcd(0)) + cluster_.ReadLog(Etcd(1))).find("from one backup") != std::string::npos;
+    return (cluster_.ReadLog(Etcd(0)) + cluster_.ReadLog(Etcd(1))).find("from one backup") !=
+           std::string::npos;
   }));
 }
 
