@@ -1,9 +1,7 @@
 #include "etcd/etcd_backup.h"
 
 #include <fmt/chrono.h>
-#include <spawn.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 
 #include <filesystem>
 #include <regex>
@@ -14,6 +12,7 @@
 #include "base/text_file.h"
 #include "etcd/certificates.h"
 #include "etcd/etcd_client.h"
+#include "etcd/etcdctl.h"
 #include "etcd/rollback_record.h"
 #include "net/epoll_loop.h"
 
@@ -73,25 +72,12 @@ Status CheckFreeSpace(const EtcdMember& member, const std::string& output_direct
 // etcdctl writes PATH.part, flushes it and renames it.
 Status SaveSnapshot(const EtcdMember& member, const std::string& path) {
   const CertificatePaths paths(member.certificate_directory);
-  std::array<std::string, 8> arguments = {"etcdctl",
-                                          "--endpoints=" + member.client_addresses[member.index],
-                                          "--cert=" + paths.certificate,
-                                          "--key=" + paths.private_key,
-                                          "--cacert=" + paths.authority,
-                                          "snapshot",
-                                          "save",
-                                          path};
-  std::array<char*, arguments.size() + 1> pointers{};
-  std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
-  // etcdctl refuses flags that a variable also sets, and would use a proxy.
-  std::array<char*, 1> environment{};
-  pid_t pid = 0;
-  const int error =
-      ::posix_spawnp(&pid, pointers[0], nullptr, nullptr, pointers.data(), environment.data());
-  if (error != 0) return MakeSystemError("cannot run etcdctl (Debian package: etcd-client)", error);
-  int wait_status = 0;
-  if (::waitpid(pid, &wait_status, 0) < 0) return MakeSystemError("cannot wait for etcdctl");
-  if (wait_status != 0) return MakeError(EIO, "etcdctl could not save {}", path);
+  SF_RETURN_IF_ERROR(RunEtcdctl({"--endpoints=" + member.client_addresses[member.index],
+                                 "--cert=" + paths.certificate, "--key=" + paths.private_key,
+                                 "--cacert=" + paths.authority, "snapshot", "save", path})
+                         .status()
+                         .WithContext("etcdctl could not save " + path));
+  fmt::print("Snapshot saved at {}\n", path);
   return SyncParentDirectory(path);
 }
 
