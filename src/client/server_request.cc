@@ -29,7 +29,8 @@ ServerRequest::~ServerRequest() {
 }
 
 Task<Status> ServerRequest::WaitForRetry(Status error) {
-  last_error_ = std::move(error);
+  // A metadata service has accepted the key, so another cluster uses the server's last address.
+  last_error_ = error.code() == EACCES ? Status(ENOTCONN, error.message()) : std::move(error);
   EventLoop& loop = call_.loop();
   TimePoint retry_time;
   if (IsConnectionError(last_error_)) {

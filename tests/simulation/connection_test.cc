@@ -1,3 +1,4 @@
+#include "net/service.h"
 #include "simulation/scenario.h"
 
 // A client's connections on a slow network and after an outage.
@@ -76,6 +77,30 @@ TEST(SlowLinkTest, ConnectionThatDeliversDataIsKept) {
   scenario.fabric().SetBandwidth(scenario.clients()[0]->host(), 1 * kKiB);
   scenario.Write(file, {0, 4 * kStripeSize});
   EXPECT_EQ(scenario.client().statistics().retry_count, 0U);
+}
+
+TEST(ForeignServerTest, CallsWaitWhileAnotherClusterHasTheAddressOfAServer) {
+  Scenario scenario({.has_failover = false});
+  const Extent extent{0, 8 * kStripeSize};
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, extent);
+  ServerNode& server = *scenario.servers()[0];
+  server.Kill();
+  simulator::Process process(scenario.simulator, server.host());
+  auto foreign_server = Service::Create(process.loop(), process.network(),
+                                        {.listen_address = server.options().listen_address,
+                                         .cluster_key = {std::byte{7}},
+                                         .identity = {0, 1}});
+  ASSERT_TRUE(foreign_server.ok());
+  const auto read = scenario.Start(scenario.client(1).Read(file, {extent}, kLongTimeout));
+  const auto write = scenario.Start(scenario.client().Write(file, {extent}, kLongTimeout));
+  const auto truncate = scenario.Start(scenario.client().Truncate(file, extent.size, kLongTimeout));
+  scenario.RunFor(2s);
+  foreign_server->reset();
+  server.Start();
+  SF_EXPECT_OK(scenario.Wait(read));
+  SF_EXPECT_OK(scenario.Wait(write));
+  SF_EXPECT_OK(scenario.Wait(truncate));
 }
 
 }  // namespace
