@@ -120,6 +120,14 @@ Flow* FlowScheduler::FindFlow(const Session& session, StreamId stream_id) const 
   return found == peer->flows.end() ? nullptr : found->second.get();
 }
 
+std::vector<std::shared_ptr<Flow>> FlowScheduler::ListFlows() const {
+  std::vector<std::shared_ptr<Flow>> flows;
+  for (const auto& [session_id, peer] : peers_) {
+    for (const auto& [stream_id, flow] : peer->flows) flows.push_back(flow);
+  }
+  return flows;
+}
+
 void FlowScheduler::RequestBuffers(Flow& flow) {
   if (!flow.is_active_ || flow.is_queued_ || flow.GetDemand() == 0) return;
   flow.is_queued_ = true;

@@ -31,6 +31,7 @@ class FlowScheduler {
   // Return null if there is none.
   FlowPeer* FindPeer(const Session& session) const;
   Flow* FindFlow(const Session& session, StreamId stream_id) const;
+  std::vector<std::shared_ptr<Flow>> ListFlows() const;
 
   // Queues `flow` if it has demand. Call it when the demand may have grown.
   void RequestBuffers(Flow& flow);

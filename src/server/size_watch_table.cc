@@ -129,7 +129,10 @@ void SizeWatchTable::AddPageWatch(const SessionPtr& session, StreamId stream_id,
       static_cast<std::uint64_t>(changes_.GetIdleTime(message.file) / 1us) < message.page_age_us) {
     SendNotice(message.file, session->id(), watch, Extent{});
   }
-  if (!is_new || page_watches_.size() < kMaxWatchCount) page_watches_[key] = watch;
+  if (!is_new || page_watches_.size() < kMaxWatchCount) {
+    page_watches_[key] = watch;
+    if (is_new && page_watch_handler_) page_watch_handler_(message.file, session->id());
+  }
   if (!removal_timer_.is_pending()) RemoveExpiredEntries();
 }
 

@@ -27,6 +27,10 @@ class SizeWatchTable {
   // of the previous incarnation count as silent.
   SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes, bool is_restart);
 
+  using PageWatchHandler = Function<void(FileId file, std::uint64_t session_id)>;
+  // `handler` runs for each new watch of pages, but not for its renewals.
+  void SetPageWatchHandler(PageWatchHandler handler) { page_watch_handler_ = std::move(handler); }
+
   // Returns false if the session has no watch on `file`, and could have one.
   bool RenewWatch(FileId file, std::uint64_t session_id);
   bool HasUnknownWatches() const { return loop_.Now() < unknown_watch_expiry_; }
@@ -76,6 +80,7 @@ class SizeWatchTable {
   TimePoint unknown_watch_expiry_;
   WatchMap watches_;
   WatchMap page_watches_;
+  PageWatchHandler page_watch_handler_;
   std::unordered_map<FileId, NoticeList> notices_;
   std::uint64_t last_notice_id_ = 0;
   Timer removal_timer_{loop_};

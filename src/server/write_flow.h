@@ -24,6 +24,8 @@ class WriteFlow final : public Flow {
   // `request` is validated.
   WriteFlow(WriteResources& resources, StreamId stream_id, const WriteRequest& request);
 
+  FileId file() const { return file_; }
+  bool is_parity() const { return is_parity_; }
   std::uint32_t credit_count() const { return credit_count_; }
   bool needs_credits() const { return ungranted_count_ > 0; }
   // Verifies and appends the payload of `frame`, which is in a buffer of a write flow, unless that

@@ -8,6 +8,8 @@ WriteService::WriteService(const ServerContext& context, const FlowOptions& opti
                  FlowScheduler(
                      context.loop, options, options.write_pool_size, context.chunk_size,
                      [this](FlowPeer& peer) { RevokeCredits(peer); }, context.health.writes())} {
+  context.size_watches.SetPageWatchHandler(
+      [this](FileId file, std::uint64_t session_id) { RevokeFileCredits(file, session_id); });
   context.service.HandleFrames(
       WriteRequest::kType,
       [this](const SessionPtr& session, const Frame& frame) { OpenFlow(session, frame); });
@@ -81,13 +83,27 @@ void WriteService::CancelFlow(const Session& session, StreamId stream_id) {
 void WriteService::RevokeCredits(FlowPeer& peer) {
   for (auto entry = peer.flows.begin(); entry != peer.flows.end();) {
     auto& flow = static_cast<WriteFlow&>(*(entry++)->second);
-    const std::uint32_t count = flow.credit_count();
     // The peer's queued flows end too, or each would hold buffers for another timeout.
-    if (count == 0 && !flow.needs_credits()) continue;
-    revoked_credit_count_ += count;
-    scheduler().FailFlow(
-        flow, MakeError(kRetryError, "credit_count={} was unused and is revoked", count));
+    if (flow.credit_count() != 0 || flow.needs_credits()) RevokeFlowCredits(flow);
   }
+}
+
+// A mapping writes back only its changed bytes, so the late data of a failed write would replace
+// the stores of equal bytes. Only a call that has not returned sends its data again (I6).
+void WriteService::RevokeFileCredits(FileId file, std::uint64_t watcher_session_id) {
+  for (const std::shared_ptr<Flow>& entry : scheduler().ListFlows()) {
+    auto& flow = static_cast<WriteFlow&>(*entry);
+    if (flow.file() != file || flow.is_parity() || flow.credit_count() == 0) continue;
+    // The earlier data of the watcher's own connection has arrived.
+    if (flow.session().id() != watcher_session_id) RevokeFlowCredits(flow);
+  }
+}
+
+void WriteService::RevokeFlowCredits(WriteFlow& flow) {
+  const std::uint32_t count = flow.credit_count();
+  revoked_credit_count_ += count;
+  scheduler().FailFlow(flow,
+                       MakeError(kRetryError, "credit_count={} was unused and is revoked", count));
 }
 
 }  // namespace stripeflow

@@ -25,6 +25,8 @@ class WriteService {
   Status CheckRequest(const WriteRequest& request) const;
   void ReceiveChunk(Session& session, const Frame& frame);
   void RevokeCredits(FlowPeer& peer);
+  void RevokeFileCredits(FileId file, std::uint64_t watcher_session_id);
+  void RevokeFlowCredits(WriteFlow& flow);
 
   WriteResources resources_;
   std::uint64_t revoked_credit_count_ = 0;

@@ -260,6 +260,21 @@ TEST_F(MappedFileTest, AWriteBackOfManyStoresKeepsADelayedBufferedWrite) {
   EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected.replace(0, 4, "kept"));
 }
 
+// Bytes without a new version would lose to a failed write. Stored zeros show it by filling a hole.
+TEST_F(MappedFileTest, StoresOfEqualBytesAreWritten) {
+  constexpr off_t kSize = 4 * kMiB;
+  // A write-back leaves them out if a slow host makes a server seem silent.
+  EXPECT_TRUE(WaitUntil(
+      [&] {
+        for (const off_t size : {off_t{0}, kSize}) EXPECT_EQ(::ftruncate(file_.get(), size), 0);
+        SharedMapping mapping(file_, kSize, kReadWrite);
+        mapping.Store(0, std::string(kSize, '\0'));
+        EXPECT_EQ(mapping.Synchronize(), 0);
+        return ::lseek(other_.get(), 0, SEEK_HOLE) == kSize;
+      },
+      2min));
+}
+
 TEST_F(MappedFileTest, SmallIntegersTakeNoMoreSpaceThanTheirPages) {
   constexpr std::size_t kSize = 8 * kMiB;
   const auto get_used_size = [&] {

@@ -1,5 +1,6 @@
 #include "protocol/query_messages.h"
 #include "server/size_watch_table.h"
+#include "support/test_helpers.h"
 #include "unit/server/server_fixture.h"
 
 namespace stripeflow {
@@ -46,6 +47,17 @@ class SizeWatchTest : public ServerFixture {
     simulator_.RunFor(kNoticeTimeout / 10);
     EXPECT_TRUE(change.is_done());
     EXPECT_FALSE(IsWatched());
+  }
+
+  // Returns the first byte after a write of it whose data arrives after a WatchPages.
+  char WatchPagesDuringWrite() {
+    RawStream write(client_.channel());
+    const Ready ready = OpenWrite(write, MakeWriteRequest(file_, 1));
+    stream_->Send(WatchPages{file_});
+    EXPECT_TRUE(IsWatched());
+    write.SendFragment(ready.grant.version, 0, "x");
+    simulator_.RunFor(1s);
+    return Read(0, 1).at(0);
   }
 
   RawClient* watcher_ = nullptr;
@@ -104,6 +116,17 @@ TEST_F(SizeWatchTest, EachOverwriteWaitsForAPageWatcherUntilItIsSilent) {
   EXPECT_FALSE(stream_->has_frame());
   stream_->Send(WatchPages{file_, /*page_age_us=*/1'000'000});
   EXPECT_EQ(Run(stream_->Receive<SizeNotice>())->pages, Extent{});
+}
+
+TEST_F(SizeWatchTest, LateDataDoesNotReplaceTheBytesOfANewMapping) {
+  EXPECT_EQ(WatchPagesDuringWrite(), '0');
+}
+
+// A known bug: see journal/bugs/late-write-replaces-mapped-stores.md.
+TEST_F(SizeWatchTest, LateDataDoesNotReplaceTheBytesOfAnEarlierMapping) {
+  stream_->Send(WatchPages{file_});
+  ASSERT_TRUE(IsWatched());
+  test::ExpectKnownFailure(WatchPagesDuringWrite(), /*failure=*/'x', /*success=*/'0');
 }
 
 TEST_F(SizeWatchTest, ADelayedWatcherExtendsTheTimeout) {
