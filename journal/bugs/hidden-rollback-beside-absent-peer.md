@@ -1,6 +1,6 @@
 # An undetected rollback loses a write of which only an absent peer has a record
 
-**Found by** seed 45647 of `simulate` on 3e1ec41. A read returned an older write.
+**Found by** seed 45647 of `simulate` on 3e1ec41. A read returned an older write. So did one of seed 100286, whose last scan skipped both peers after a power loss.
 
 **Cause.** The run combined three faults: it rolled a disk back, lowered that disk's position in etcd, and killed a peer, whose lease expired.
 The scan skipped that peer, and no other one reported a fragment that the disk lacked. The seed passes if the position stays, or if the scan waits for the peer.

@@ -155,14 +155,14 @@ Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
   co_await SleepFor(loop_, random_.GenerateSkewed(5ms, max_age));
   const Reservation reservation = Reserve(server);
   if (!reservation || cluster_.servers()[server.id()].get() != &server) co_return;
-  // An absent server uses up the fault budget, and with failover the others do not wait for it.
+  // A server that has failed over is not scanned.
   const bool may_be_undetected = IsDamageRepairable() && !plan_.cluster.has_failover;
   if (!may_be_undetected && !IsLossDetectable(server)) co_return;
   if (!BeginDiskLoss(server.id())) co_return;
   if (random_.Draw(0.5)) server.CutPower();
   if (random_.Draw(0.3)) snapshot = RestorePartially(server, snapshot);
   server.ReplaceDrive(std::move(snapshot));
-  // As after a metadata outage since the last heartbeat, only the peers' records reveal the loss.
+  // etcd loses the positions since the last heartbeat, so only the peers' records reveal the loss.
   const bool hides_rollback = may_be_undetected &&
                               ReadHeartbeatPosition(cluster_, server.id()) <= snapshot_position &&
                               random_.Draw(0.75);
@@ -170,9 +170,28 @@ Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
   if (hides_rollback) {
     spdlog::info("{}: published position reset to {}", server.host(), snapshot_position);
     cluster_.ResetPublishedPosition(server.id(), snapshot_position);
+    faults_.Spawn(EraseDriveIfPeerExpires(server));
   }
   co_await WaitForFaultEnd();
   server.Start();
+}
+
+// After a hidden rollback, one peer may have the only record of a write, and the scan skips a peer
+// without a lease. The loss must therefore become detectable before that third fault takes effect.
+Task<> FaultInjector::EraseDriveIfPeerExpires(ServerNode& server) {
+  const auto is_expired_peer = [&](const auto& peer) {
+    return peer.get() != &server &&
+           cluster_.ReadEtcdValue<meta::ServerRecord>(meta::kServers.GetKey(peer->id())).is_expired;
+  };
+  while (std::ranges::none_of(cluster_.servers(), is_expired_peer)) {
+    co_await SleepFor(loop_, 5ms);
+    const ServerState state = server.GetStatus().state;
+    const bool is_replaced = cluster_.servers()[server.id()].get() != &server;
+    if (state == ServerState::kRebuilding || state == ServerState::kHealthy || is_replaced)
+      co_return;
+  }
+  cluster_.coverage.Add("disk.revealed_rollbacks");
+  if (BeginDiskLoss(server.id())) server.ReplaceDrive({});
 }
 
 DriveContents FaultInjector::RestorePartially(ServerNode& server, const DriveContents& snapshot) {

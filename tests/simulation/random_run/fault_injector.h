@@ -102,6 +102,7 @@ class FaultInjector {
   Task<> EraseDrive(ServerNode& server, bool keeps_log);
   Task<> RollBackDisk() { return RollBackDiskBy(plan_.duration); }
   Task<> RollBackDiskBy(Duration max_age);
+  Task<> EraseDriveIfPeerExpires(ServerNode& server);
   // Returns the server's drive with only some parts of `snapshot`, or with a truncated log.
   simulator::DriveContents RestorePartially(ServerNode& server,
                                             const simulator::DriveContents& snapshot);
