@@ -15,4 +15,4 @@ The rebuild processes the files with one remaining domain last.
 
 **Open.** After that lease, a file still gets two domains, because dead servers must not stop every create. Its writes, and the end of the rebuild, then wait for a lost domain.
 
-**Tests.** `TwoDomainFileTest`.
+**Tests.** `TwoDomainFileTest`. `KnownFailoverIssueTest.FileFromALongOutageOfTwoDomainsIsWritableAfterALaterLoss` is an expected failure.
