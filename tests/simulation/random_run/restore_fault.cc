@@ -109,8 +109,11 @@ Task<> FaultInjector::RestoreEtcd() {
   const std::map<FileId, FileInfo> restored_files = ListFiles(backup);
   cluster_.RestoreEtcd(backup);
   co_await cluster_.AcceptRestore();
-  if (plan_.cluster.server_count == 2 || plan_.cluster.domain_count == 2)
+  // The servers that have not reported a domain yet form one, so there may be two for a while.
+  if (plan_.cluster.server_count == 2 || plan_.cluster.domain_count == 2 ||
+      plan_.cluster.starts_without_domains) {
     faults_.Spawn(AcceptLostDisks(cluster_));
+  }
   co_await CleanUpRestore(cluster_, restored_files, latest_files);
   for (const auto& client : cluster_.clients()) {
     client->Start();
