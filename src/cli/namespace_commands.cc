@@ -13,6 +13,12 @@ namespace {
 class ChangeCommand : public FileCommand {
  public:
   Status Run(const OptionSet& options) final {
+    // Without this check, a path that is meant as a local one would name a cluster file.
+    for (const std::string& operand : ListDestructiveOperands()) {
+      if (!operand.starts_with(kClusterPrefix))
+        return MakeError(EXDEV, "path \"{}\" must start with sf:; only cp takes local paths",
+                         operand);
+    }
     SF_ASSIGN_OR_RETURN(const DirectoryPtr cluster, GetCluster(options));
     Status failure;
     Json changed_paths = Json::array();
@@ -32,6 +38,8 @@ class ChangeCommand : public FileCommand {
 
  protected:
   virtual Status ChangePath(const Location& location) = 0;
+  // The operands that may be removed or replaced.
+  virtual std::vector<std::string> ListDestructiveOperands() const { return {}; }
 
   std::vector<std::string> operands_;
 };
@@ -39,7 +47,9 @@ class ChangeCommand : public FileCommand {
 class RemoveCommand final : public ChangeCommand {
  public:
   void DefineOptions(OptionSet& options) override {
-    options.AddPathList("PATH", operands_, "Files to remove").MakeOperand().Require();
+    options.AddPathList("PATH", operands_, "Files to remove, written sf:/path")
+        .MakeOperand()
+        .Require();
     options.AddFlag("recursive", is_recursive_, "Remove directories and their contents")
         .SetShortName('r');
     options.AddFlag("force", ignores_missing_, "Ignore paths that do not exist").SetShortName('f');
@@ -58,6 +68,8 @@ class RemoveCommand final : public ChangeCommand {
     }
     return ignores_missing_ ? IgnoreError(status, ENOENT) : status;
   }
+
+  std::vector<std::string> ListDestructiveOperands() const override { return operands_; }
 
   Status Remove(const Location& location) const {
     SF_ASSIGN_OR_RETURN(const Location entry, ResolveParent(location));
@@ -103,16 +115,15 @@ class MoveCommand final : public ChangeCommand {
   }
 
  private:
+  std::vector<std::string> ListDestructiveOperands() const override {
+    std::vector<std::string> operands = operands_;
+    operands.push_back(destination_);
+    return operands;
+  }
+
   Status ChangePath(const Location& location) override {
-    // Without this check, a path that is meant as a local one would name a cluster file.
-    const std::optional<std::string> destination = ParseClusterPath(destination_);
-    if (!destination || !std::ranges::all_of(operands_, [](const std::string& operand) {
-          return operand.starts_with(kClusterPrefix);
-        })) {
-      return MakeError(EXDEV, "every path must start with sf:; use cp for local files");
-    }
     SF_ASSIGN_OR_RETURN(const Location source, ResolveParent(location));
-    Location target{location.directory, *destination};
+    Location target{location.directory, ToClusterPath(destination_)};
     SF_ASSIGN_OR_RETURN(const DirectoryPtr directory, FindDirectory(target));
     if (directory) {
       target = {directory, GetBaseName(source.path)};

@@ -178,6 +178,14 @@ TEST_F(FileToolsTest, ATrailingSlashCreatesOnlyADirectory) {
   EXPECT_TRUE(IsOk(cluster_.Run({"cp", "-r", "sf:/source", "sf:/missing/"})));
 }
 
+TEST_F(FileToolsTest, ALocalPathRemovesNothingInTheCluster) {
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/results"})));
+  for (const char* path : {"results", "./results", "/results"}) {
+    EXPECT_TRUE(FailsWith(cluster_.Run({"rm", "-rf", path}), "must start with sf:"));
+  }
+  EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/results"})));
+}
+
 TEST_F(FileToolsTest, NamespaceCommandsReportWhatTheyDid) {
   ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "-p", "sf:/a/b", "sf:/a"})));
   EXPECT_TRUE(FailsWith(cluster_.Run({"mkdir", "sf:/a"}), "/a"));
