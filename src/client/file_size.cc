@@ -9,6 +9,7 @@
 #include "client/size_watcher.h"
 #include "client/truncate_versions.h"
 #include "protocol/meta_restore_messages.h"
+#include "protocol/placement.h"
 #include "protocol/shard_map.h"
 
 namespace stripeflow::client {
@@ -60,13 +61,15 @@ class SizeRound {
     return has_provisional_reply_ && reply_count_ < data_sizes_.size();
   }
 
-  // Returns false if a truncate made some of the replies obsolete, if the only server with the
-  // largest size has failed, or if NeedsFinalReplies.
+  // Returns false if a truncate or a rebuild made some of the replies obsolete, if the only server
+  // with the largest size has failed, or if NeedsFinalReplies.
   Task<Result<bool>> Run() {
     const TimePoint start_time = call_.loop().Now();
     for (std::size_t index = 0; index < data_sizes_.size(); ++index) queries_.Spawn(Query(index));
     const auto is_acting = [this](ServerId server) { return call_.servers().IsActing(server); };
-    if (std::ranges::any_of(pending_servers_, is_acting)) queries_.Spawn(SkipRebuiltShards());
+    if (std::ranges::any_of(pending_servers_, is_acting)) {
+      queries_.Spawn(SkipRebuiltShards(call_.engine().meta.cached_view()));
+    }
     while (!CanFinish()) co_await changed_.Wait();
     if (!IsSufficient() && error_.ok() && !pending_servers_.empty()) {
       co_await WaitForLastServers(call_.loop().Now() - start_time);
@@ -80,8 +83,10 @@ class SizeRound {
     // The acting owners of retired shards check that too, but the round may have left them out.
     SF_CO_RETURN_IF_ERROR(
         CheckServersNotRetired(*call_.engine().meta.cached_view(), call_.file(), call_.layout()));
-    if (min_revision_ < call_.known_size().truncate_revision || NeedsFinalReplies())
+    if (min_revision_ < call_.known_size().truncate_revision || may_precede_rebuild_ ||
+        NeedsFinalReplies()) {
       co_return false;
+    }
     call_.hole_size() = ComputeHoleSize();
     if (damaged_server_ == kNoServer) co_return true;
     if (call_.accepts_lost_size()) {
@@ -138,16 +143,25 @@ class SizeRound {
 
   // They store no marks, and are silent whenever their host is. The view is from after the start of
   // the query, because a disk may have returned.
-  Task<> SkipRebuiltShards() {
+  Task<> SkipRebuiltShards(std::shared_ptr<const ClusterView> initial_view) {
     co_await SleepFor(call_.loop(), kActingOwnerGracePeriod);
     const auto view =
         co_await call_.engine().meta.GetView(kActingOwnerGracePeriod / 2, call_.deadline());
     if (!view.ok()) co_return;
-    const std::size_t count = std::erase_if(pending_servers_, [&](ServerId id) {
+    const auto is_rebuilt = [&](ServerId id) {
       const ServerInfo* server = (*view)->FindServer(id);
       return server != nullptr && server->shard.is_rebuilt && !server->deferred_loss;
+    };
+    // No rebuild waits for a deleted or migrated file, so too few of its disks may remain.
+    std::vector<ServerId> disks = call_.layout().servers;
+    std::erase_if(disks, is_rebuilt);
+    if (Placement(**view, call_.layout()).CountDomains(disks) < 2) co_return;
+    may_precede_rebuild_ = std::ranges::any_of(pending_servers_, [&](ServerId id) {
+      const ServerInfo* initial = initial_view->FindServer(id);
+      return is_rebuilt(id) && (initial == nullptr || !initial->shard.is_rebuilt ||
+                                initial->incarnation != (*view)->FindServer(id)->incarnation);
     });
-    if (count != 0 && CanFinish()) changed_.NotifyAll();
+    if (std::erase_if(pending_servers_, is_rebuilt) != 0 && CanFinish()) changed_.NotifyAll();
   }
 
   Task<> Query(std::size_t server_index) {
@@ -173,6 +187,8 @@ class SizeRound {
   std::uint64_t sufficient_size_;
   bool allows_provisional_;
   bool has_provisional_reply_ = false;
+  // A reply may lack the marks that the rebuild of a skipped shard has copied since.
+  bool may_precede_rebuild_ = false;
   std::size_t reply_count_ = 0;
   std::vector<ServerId> pending_servers_;
   std::vector<std::uint64_t> data_sizes_;  // Upper bounds, in the order of the layout.

@@ -148,5 +148,58 @@ TEST_F(RebuiltShardTest, FileWithMoreTruncatesThanFitAFrameFailsOverIsRebuiltAnd
   EXPECT_TRUE(scenario_->IsHealthy());
 }
 
+// A deleted file holds no rebuild up, so all but one of its servers can be rebuilt.
+TEST_F(RebuiltShardTest, SizeQueryOfADeletedFileNeedsAReply) {
+  config_.server_count = 6;
+  Start(/*rebuild_delay=*/0s);
+  TrackedFile& file = scenario_->CreateFile("/narrow", /*stripe_count=*/1);
+  scenario_->Write(file, {0, kStripeSize});
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/narrow", kNoName, kLongTimeout)));
+  const std::vector<ServerId>& servers = file.handle.layout.servers;
+  for (std::size_t index = 1; index < servers.size(); ++index) {
+    GetServer(servers[index]).CutPower();
+    ASSERT_NO_FATAL_FAILURE(WaitForRebuild(servers[index]));
+  }
+  ExpectFileIntact();  // Updates the view of client 1.
+  for (const auto& server : scenario_->servers()) {
+    scenario_->fabric().Partition(scenario_->clients()[1]->host(), server->host());
+  }
+  const auto status = scenario_->Start(scenario_->client(1).GetSize(file, kLongTimeout), 1);
+  scenario_->RunFor(500ms);
+  scenario_->fabric().HealAll();
+  EXPECT_EQ(scenario_->Wait(status).code(), ESTALE);
+}
+
+// The servers without the mark reply before the rebuild copies it to them.
+TEST_F(RebuiltShardTest, SizeQueryDiscardsTheRepliesFromBeforeARebuild) {
+  config_.server_count = 6;
+  Start(/*rebuild_delay=*/0s);
+  const ServerId home = scenario_->GetHome(*file_, kFileSize).id();
+  const ServerId mirror = (home + 1) % config_.server_count;
+  const ServerId first_rebuilt = (home + 3) % config_.server_count;
+  GetServer(first_rebuilt).CutPower();
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(first_rebuilt));
+  ExpectFileIntact();
+  scenario_->Write(*file_, {kFileSize, 100});
+  const std::string& client_host = scenario_->clients()[1]->host();
+  for (const auto& meta : scenario_->metas()) {
+    scenario_->fabric().Partition(client_host, meta->host());
+  }
+  for (const ServerId id : {home, mirror}) {
+    scenario_->fabric().Partition(client_host, GetServer(id).host());
+  }
+  const auto status = scenario_->Start(scenario_->client(1).GetSize(*file_, kLongTimeout), 1);
+  GetServer(home).CutPower();
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(home));
+  ASSERT_FALSE(status->has_value());
+  for (const auto& server : scenario_->servers()) {
+    scenario_->fabric().Partition(client_host, server->host());
+  }
+  for (const auto& meta : scenario_->metas()) scenario_->fabric().Heal(client_host, meta->host());
+  scenario_->RunFor(2s);
+  scenario_->fabric().HealAll();
+  SF_EXPECT_OK(scenario_->Wait(status));
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation
