@@ -651,6 +651,24 @@ TEST_F(FailoverTest, DiskLossDuringAnAbsenceWaitsForTheAbsentDisk) {
   ExpectAllCallsSucceed();
 }
 
+// The process finds the loss when it opens its store again, to take its shard back.
+TEST_F(FailoverTest, LossThatARunningProcessFindsCanBeAccepted) {
+  Start(kNeverRebuilds);
+  const simulator::DriveContents snapshot = GetServer(1).drive().contents();
+  scenario_->Write(*file_, kWholeFile);
+  scenario_->fabric().SetIsolated(GetServer(1).host(), true);
+  WaitForFailover(1);
+  scenario_->history.allowances().has_lost_data = true;
+  GetServer(2).ReplaceDrive({});
+  GetServer(2).Start();
+  scenario_->RunFor(10s);
+  GetServer(1).drive().contents() = snapshot;
+  scenario_->fabric().HealAll();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  const auto bytes = scenario_->Run(scenario_->client().Read(*file_, {kWholeFile}, kLongTimeout));
+  EXPECT_EQ(bytes.status().code(), EIO);
+}
+
 // Passes before the absence may have left a fragment in two groups, of which the absent disk has
 // one.
 TEST_F(FailoverTest, RegroupedDataIsFreedOnlyAfterTheAbsenceOrATruncateToZero) {

@@ -55,10 +55,6 @@ void ServerNode::ReplaceDrive(simulator::DriveContents contents) {
 
 void ServerNode::CreateProgram() {
   exit_status_.reset();
-  // The operator gives up the disks of a test that loses more than parity covers.
-  if (environment().config.redundancy == Redundancy::kParity) {
-    options_.accepts_data_loss |= environment().history.allowances().has_lost_data;
-  }
   scope_.Spawn(RunServer(), [this](Status status) { HandleExit(std::move(status)); });
 }
 
@@ -83,6 +79,10 @@ Task<Status> ServerNode::RunServer() {
 }
 
 Task<Status> ServerNode::ServeDrive() {
+  // The operator gives up the disks of a test that loses more than parity covers.
+  if (environment().config.redundancy == Redundancy::kParity) {
+    options_.accepts_data_loss |= environment().history.allowances().has_lost_data;
+  }
   EventLoop& loop = process().loop();
   Task<Result<std::unique_ptr<Store>>> open =
       OpenStore(loop, drive_.OpenDevices(loop), store_options_);
