@@ -481,6 +481,7 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
     }
   }
   std::vector<FragmentKey> absent_keys;
+  bool has_new_copy = false;
   const auto check_member = [&](std::size_t index) -> Task<Status> {
     const FragmentEntry& entry = scanned.members[index];
     SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.settings.chunk_size));
@@ -490,6 +491,7 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
                             stored->entry.state != FragmentState::kStored &&
                             stored->entry.delegate != entry.delegate;
     if (!stored || is_located) records.emplace_back(PutFragment{file, entry});
+    has_new_copy |= !stored && entry.state == FragmentState::kRemote;
     const bool is_missing = (stored ? stored->entry : entry).state == FragmentState::kMissing;
     if (is_scan && is_missing) context_.statistics.remaining_bytes += entry.fragment.GetSize();
     if (!has_returned_ && (!stored || is_missing)) absent_keys.push_back(entry.fragment.GetKey());
@@ -499,6 +501,8 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
       co_await TryForEach(scanned.members.size(), kConcurrentLookupCount, check_member));
   const bool has_records = !records.empty();
   const Status status = co_await AppendRecords(context_, std::move(records));
+  // A failed write's copy may have reached its delegate after a read had loaded the range.
+  if (has_new_copy) context_.host.AnnounceChange(file);
   if (status.ok() && has_records) full_disk_expiry_ = TimePoint::min();
   if (status.code() == ENOSPC) {
     full_disk_expiry_ = context_.loop.Now() + kFullDiskLifetime;

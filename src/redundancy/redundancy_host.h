@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/event_loop.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "protocol/version.h"
@@ -17,6 +18,9 @@ class RedundancyHost {
   virtual Version GetLastVersion() const = 0;
   // Fragments and location records of this home below this version are durably refused.
   virtual Version GetVersionFloor() const = 0;
+  // Records that the bytes of `file` change now without a client's request, and revokes its read
+  // leases. Returns when they have expired.
+  virtual TimePoint AnnounceChange(FileId file) = 0;
   // Applies every deletion and truncate that was committed before the call.
   virtual Task<Status> SyncFileEvents() = 0;
   // The same, unless the events up to `revision` are applied already.

@@ -160,6 +160,10 @@ bool RedundancyManager::HasOnlyMarksPending() const {
   return components_->catch_up.HasOnlyMarksPending();
 }
 
+bool RedundancyManager::IsScanningAfterReturn() const {
+  return components_->context.is_scanning_after_return;
+}
+
 Task<Status> RedundancyManager::CheckFileExists(FileId file) {
   const Status status = (co_await components_->context.layouts.GetLayout(file)).status();
   co_return status.ok() || status.code() == ESTALE ? status : Status(kRetryError, status.message());

@@ -99,6 +99,8 @@ class RedundancyManager {
   bool LacksSpaceForCatchUp() const;
   // Whether the catch-up has finished only for CatchUpScope::kWithoutMarks.
   bool HasOnlyMarksPending() const;
+  // Whether the catch-up may still add a failed write's copy to a range that it lets clients read.
+  bool IsScanningAfterReturn() const;
   // Whether a file that a restored etcd lacks may have lost more than parity covers. It has no
   // damage mark, so a read or size query must then first call CheckFileExists.
   bool MayHaveUnmarkedDamage() const { return may_have_unmarked_damage_; }

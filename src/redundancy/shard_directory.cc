@@ -26,6 +26,9 @@ std::vector<StoredFragment> ToStoredFragments(FragmentMap entries) {
   return fragments;
 }
 
+// ShardLister sets the hint only if it has listed a group.
+bool LacksGroup(const FragmentEntry& entry) { return entry.fragment.holder_hint == kNoServer; }
+
 }  // namespace
 
 // With the default page size, a bucket has 64 chunks and the cache 524,288 entries.
@@ -103,7 +106,12 @@ Task<Result<std::vector<StoredFragment>>> ShardDirectory::ListFragments(FileId f
     entries.merge(listing.entries);
     query.keys.start = listing.end;
   }
+  co_await AnnounceNewCopies(file, entries);
   if (loaded->state.is_deleted) entries.clear();
+  // A cached copy is not announced again.
+  for (const auto& [key, entry] : entries) {
+    if (LacksGroup(entry)) GetBucket({file, key.offset / bucket_size_});
+  }
   AddListedEntries(file, entries);
   std::vector<StoredFragment> fragments = ToStoredFragments(std::move(entries));
   fragments.resize(std::min(fragments.size(), limit));
@@ -245,10 +253,28 @@ Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool load
                          co_await lister_.ListAvailable(file.layout, query));
   file.state.Merge(listing.state);
   file.max_span = std::max(file.max_span, listing.max_span);
+  co_await AnnounceNewCopies(key.first, listing.entries);
   const auto cached = buckets_.find(key);
   if (cached == buckets_.end() || cached->second.get() != &bucket) co_return Status();
   AddListedEntries(key.first, listing.entries);
   co_return Status();
+}
+
+// A failed write's copy changes the file when it is first listed, which may be at any later time.
+// It has no group then: its writer sends that after the location, and a pass or a read after a
+// listing.
+Task<> ShardDirectory::AnnounceNewCopies(FileId file, const FragmentMap& entries) {
+  const auto is_new = [&](const auto& item) {
+    if (!LacksGroup(item.second)) return false;
+    const auto bucket = buckets_.find({file, item.first.offset / bucket_size_});
+    return bucket == buckets_.end() || !bucket->second->entries.contains(item.first);
+  };
+  if (std::ranges::none_of(entries, is_new)) co_return;
+  while (host_ != nullptr) {
+    const TimePoint lease_expiry = host_->AnnounceChange(file);
+    if (lease_expiry <= loop_.Now()) break;
+    co_await SleepUntil(loop_, lease_expiry);
+  }
 }
 
 // A failed write leaves copies without a location, which buckets that were loaded earlier lack. A

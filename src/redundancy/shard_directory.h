@@ -22,6 +22,8 @@ class ShardDirectory {
                  const ClusterView& view);
 
   void UpdateView(const ClusterView& view);
+  // `host` is told of the changes that listings make to the bytes of a file. It may be null.
+  void SetHost(RedundancyHost* host) { host_ = host; }
   void DropCache();
   bool IsPartitioned() const { return lister_.is_partitioned(); }
 
@@ -71,6 +73,8 @@ class ShardDirectory {
   // For what the cache cannot answer. The result also has the fragments that are put meanwhile.
   Task<Result<MergedListing>> ListUncached(File& file, ShardQuery query);
   Task<Result<RangeSnapshot>> FindUncached(FileId file, std::vector<Extent> ranges);
+  // Await it right before AddListedEntries.
+  Task<> AnnounceNewCopies(FileId file, const FragmentMap& entries);
   void AddListedEntries(FileId file, const FragmentMap& entries);
   void AddEntry(Bucket& bucket, const FragmentEntry& entry);
   // The cached buckets that the fragment belongs to. It raises the file's `max_span`.
@@ -80,6 +84,7 @@ class ShardDirectory {
 
   EventLoop& loop_;
   MetaClient& meta_;
+  RedundancyHost* host_ = nullptr;
   const ServerId shard_;
   const std::uint64_t bucket_size_;
   const std::size_t max_entry_count_;

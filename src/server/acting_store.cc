@@ -14,6 +14,12 @@ ActingStore::ActingStore(EventLoop& loop, Network& network, const ServerOptions&
 void ActingStore::UpdateView(const ClusterView& view) {
   if (directory_) return directory_->UpdateView(view);
   directory_.emplace(network_, meta_, options_, view);
+  directory_->SetHost(host_);
+}
+
+void ActingStore::SetHost(RedundancyHost* host) {
+  host_ = host;
+  if (directory_) directory_->SetHost(host);
 }
 
 Task<Status> ActingStore::Start(StoreIdentity /*identity*/, Incarnation incarnation) {

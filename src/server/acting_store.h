@@ -16,6 +16,8 @@ class ActingStore final : public Store {
 
   // Call with the view of the registration, after Start, and with every later one.
   void UpdateView(const ClusterView& view);
+  // See ShardDirectory::SetHost.
+  void SetHost(RedundancyHost* host);
   bool IsPartitioned() const { return directory_ && directory_->IsPartitioned(); }
 
   std::optional<StoreIdentity> GetIdentity() const override { return identity_; }
@@ -68,6 +70,7 @@ class ActingStore final : public Store {
   const StoreIdentity identity_;
   RedundancyOptions options_;
   std::map<Variable, std::uint64_t> variables_;
+  RedundancyHost* host_ = nullptr;
   std::optional<ShardDirectory> directory_;
   LifetimeGuard guard_;
 };

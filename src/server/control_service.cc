@@ -262,7 +262,8 @@ Task<Result<ChangeReply>> ControlService::GetChanges(ChangeRequest request,
 Task<Result<ReadLeaseReply>> ControlService::UpdateReadLease(ReadLeaseRequest request) {
   ChangeTable& changes = context_.changes;
   if (request.releases) changes.ReleaseLease(request.file, request.holder);
-  bool is_granted = !request.releases && changes.GrantLease(request.file, request.holder);
+  bool is_granted = !request.releases && !context_.redundancy.IsScanningAfterReturn() &&
+                    changes.GrantLease(request.file, request.holder);
   // The lookup follows the grant, so a seal that it misses waits for this lease.
   if (is_granted) {
     SF_CO_ASSIGN_OR_RETURN(const FileState state,

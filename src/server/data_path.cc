@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/acting_store.h"
+
 #include "store/commit_record.h"
 
 namespace stripeflow {
@@ -69,6 +71,11 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
   RegisterSharedHandlers(dependencies.service);
   tasks_.Spawn(LogVersionFloor(registration.view.settings.GetVersionLifetime() /
                                kFloorUpdateCountPerLifetime));
+  if (auto* store = dynamic_cast<ActingStore*>(&store_)) store->SetHost(this);
+}
+
+DataPath::~DataPath() {
+  if (auto* store = dynamic_cast<ActingStore*>(&store_)) store->SetHost(nullptr);
 }
 
 void DataPath::RegisterSharedHandlers(Service& service) {

@@ -26,6 +26,7 @@ class DataPath final : private RedundancyHost {
   // Registers the handlers of every data message and starts the background work.
   DataPath(const Dependencies& dependencies, const ServerOptions& options,
            const RegisterReply& registration, std::shared_ptr<BufferPool> write_pool);
+  ~DataPath() override;
 
   void UpdatePeers(const ClusterView& view) { redundancy_.UpdatePeers(view); }
   void NoteFileEvent(FileId file, bool is_truncate) {
@@ -45,6 +46,10 @@ class DataPath final : private RedundancyHost {
   Version AllocateVersion() override { return versions_.IssueVersion(); }
   Version GetLastVersion() const override { return versions_.last_version(); }
   Version GetVersionFloor() const override { return store_.GetVariable(Variable::kVersionFloor); }
+  TimePoint AnnounceChange(FileId file) override {
+    changes_.RecordChange(file);
+    return changes_.RevokeLeases(file);
+  }
   Task<Status> SyncFileEvents() override { return events_.Synchronize(); }
   Task<Status> WaitForFileEvents(Revision revision) override {
     return events_.WaitForRevision(revision);

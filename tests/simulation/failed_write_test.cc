@@ -309,5 +309,87 @@ TEST_F(FailedWriteTest, CorruptAcknowledgedBytesWhoseParityIsLostGiveEio) {
   }
 }
 
+// A write to a failed-over shard fails before it sends its location. Its data reaches the delegate
+// later, and the home finds it only in a listing.
+class LateCopyTest : public FailedWriteTest {
+ protected:
+  static constexpr std::size_t kCachingClient = 2;
+  static constexpr Duration kNetworkDelay = 2ms;
+
+  LateCopyTest() {
+    config_.client_count = 3;
+    config_.fabric.min_delay = config_.fabric.max_delay = kNetworkDelay;
+    config_.stall_timeout = 1min;
+  }
+
+  // A catch-up lists `earlier_size` bytes of another file first.
+  void FailWriteWithDataInFlight(std::uint64_t file_size = kFileSize,
+                                 std::uint64_t earlier_size = kFileSize) {
+    StartCluster();
+    TrackedFile& earlier_file = *std::exchange(file_, &scenario_->CreateFile("/later"));
+    GetHome().CutPower();
+    WaitForFailover(GetHome().id());
+    scenario_->Write(earlier_file, {0, earlier_size});
+    scenario_->Write(*file_, {0, file_size});
+    scenario_->RunFor(2 * config_.version_lifetime);
+    old_bytes_ = scenario_->Read(*file_, kFirstUnit);
+    scenario_->Start(scenario_->client().Write(*file_, {kFirstUnit}, kLongTimeout));
+    // The data follows the round trips for the version and the credit.
+    scenario_->RunFor(4 * kNetworkDelay - 1ms);
+    for (const auto& server : scenario_->servers()) {
+      scenario_->fabric().HoldBytes(scenario_->clients()[0]->host(), server->host());
+    }
+    scenario_->RunFor(2 * kNetworkDelay);
+    scenario_->clients()[0]->Kill();
+  }
+  // Alternates reads that bypass the read-ahead cache with sequential ones that use it. The history
+  // fails the test if one of those returns an old byte after a new one.
+  bool CheckNewBytesAppear(int read_count) {
+    bool has_new_bytes = false;
+    for (; read_count > 0; --read_count) {
+      const ByteVector bytes = scenario_->Read(*file_, {0, 5 * kStripeSize}, 1);
+      has_new_bytes |= !std::equal(old_bytes_.begin(), old_bytes_.end(), bytes.begin());
+      scenario_->Read(*file_, {std::exchange(offset_, offset_ + 4), 4}, kCachingClient);
+      scenario_->RunFor(10ms);
+    }
+    return has_new_bytes;
+  }
+
+  std::uint64_t offset_ = 0;
+};
+
+TEST_F(LateCopyTest, CachedBytesExpireBeforeAListingShowsTheCopy) {
+  FailWriteWithDataInFlight();
+  scenario_->fabric().HealAll();
+  ASSERT_FALSE(CheckNewBytesAppear(30));
+  // A seek lists the shard as a pass does.
+  ClientEngine& engine = scenario_->client(1).engine();
+  scenario_->Start(
+      engine.Seek(*engine.OpenFile(file_->handle), {kWholeFile}, scenario_->simulator.Now() + 1s),
+      1);
+  EXPECT_TRUE(CheckNewBytesAppear(200));
+}
+
+TEST_F(LateCopyTest, CachedBytesExpireBeforeAReloadShowsTheCopy) {
+  FailWriteWithDataInFlight();
+  scenario_->fabric().HealAll();
+  ASSERT_FALSE(CheckNewBytesAppear(30));
+  scenario_->AddServer();  // The acting owner drops its cache.
+  EXPECT_TRUE(CheckNewBytesAppear(200));
+}
+
+TEST_F(LateCopyTest, CachedBytesExpireBeforeTheScanOfAReturnShowsTheCopy) {
+  config_.scan_page_size = 2;
+  // With one unit, the delegate grants no read lease, under which it would refuse the data.
+  FailWriteWithDataInFlight(/*file_size=*/kStripeSize, /*earlier_size=*/32 * kFileSize);
+  GetHome().Start();
+  ASSERT_TRUE(
+      scenario_->RunUntil([&] { return GetHome().GetStatus().state == ServerState::kCatchingUp; },
+                          1min, "expected a catch-up"));
+  ASSERT_FALSE(CheckNewBytesAppear(10));
+  scenario_->fabric().HealAll();
+  EXPECT_TRUE(CheckNewBytesAppear(300));
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation
