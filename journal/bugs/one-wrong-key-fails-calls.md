@@ -6,8 +6,9 @@
 
 **Cause.** A failed handshake was the call's final result, and made that service the preferred one.
 
-**Fix.** A service with another key or wire format counts as unreachable, until every service has refused the call.
+**Fix.** A service with another key or wire format counts as unreachable, until most services have refused the call.
+The first version required all of them. A second independent model-run test found that a wrong key then waited silently beside one stopped service of three.
 
-**Cost.** While a service is down, a client with a wrong key waits for its timeout. The message names the key.
+**Cost.** While half of the services are down, a client with a wrong key waits for its timeout. The message names the key.
 
-**Test.** `MembershipTest.AServiceWithAWrongKeyCountsAsUnreachable`.
+**Tests.** `MembershipTest.AServiceWithAWrongKeyCountsAsUnreachable` and `UsageTest.AWrongKeyIsRefusedBesideAStoppedService`.

@@ -20,7 +20,7 @@ bool IsRetryable(const Status& error) {
          error.code() == EBUSY || error.code() == ETIMEDOUT;
 }
 
-// A service with another key or wire format counts as unreachable, until every service has refused
+// A service with another key or wire format counts as unreachable, until most services have refused
 // the call. `handshake_errors` has an entry for each service.
 Task<Result<ByteVector>> DeferHandshakeError(Task<Result<ByteVector>> attempt,
                                              const Channel& channel, std::size_t index,
@@ -29,7 +29,8 @@ Task<Result<ByteVector>> DeferHandshakeError(Task<Result<ByteVector>> attempt,
   const int code = reply.status().code();
   const bool is_refused = (code == EACCES || code == EPROTONOSUPPORT) && !channel.GetIdentity();
   handshake_errors[index] = is_refused ? reply.status() : Status();
-  if (!is_refused || std::ranges::none_of(handshake_errors, &Status::ok)) co_return reply;
+  const auto remaining_count = std::ranges::count_if(handshake_errors, &Status::ok);
+  if (!is_refused || 2 * remaining_count < std::ssize(handshake_errors)) co_return reply;
   co_return Status(ENOTCONN, reply.status().message());
 }
 

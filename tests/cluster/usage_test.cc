@@ -95,16 +95,29 @@ TEST(UsageTest, AServiceCanLogJson) {
   EXPECT_THAT(messages, HasSubstr("metadata service listening"));
 }
 
-TEST(UsageTest, AnUnreachableClusterOrAWrongKeyIsAnError) {
-  const TestCluster cluster({"--servers", "1"});
-  const std::string config_path = cluster.GetScratchPath("client.toml");
+std::string WriteConfigWithWrongKey(const TestCluster& cluster) {
+  std::string config_path = cluster.GetScratchPath("client.toml");
   ASSERT_TRUE(IsOk(WriteTextFile(config_path, GetValue(ReadTextFile(cluster.GetConfigPath())))));
   ASSERT_TRUE(
       IsOk(WriteTextFile(cluster.GetScratchPath("cluster.key"), std::string(64, '1'), 0600)));
-  EXPECT_TRUE(FailsWith(cluster.Run({"ls", "--config", config_path}), "key"));
+  return config_path;
+}
+
+TEST(UsageTest, AnUnreachableClusterOrAWrongKeyIsAnError) {
+  const TestCluster cluster({"--servers", "1"});
+  EXPECT_TRUE(FailsWith(cluster.Run({"ls", "--config", WriteConfigWithWrongKey(cluster)}), "key"));
   cluster.Stop(Meta(0));
   EXPECT_TRUE(FailsWith(cluster.Run({"ls", "--timeout", "300ms"}), "Connection refused"));
   EXPECT_TRUE(FailsWith(cluster.Run({"doctor"}), "checks failed"));
+}
+
+TEST(UsageTest, AWrongKeyIsRefusedBesideAStoppedService) {
+  const TestCluster cluster({"--servers", "1", "--metas", "3"});
+  cluster.Stop(Meta(0));
+  const CommandResult result =
+      cluster.Run({"ls", "--config", WriteConfigWithWrongKey(cluster), "--timeout", "20s"});
+  EXPECT_TRUE(FailsWith(result, "key"));
+  EXPECT_FALSE(FailsWith(result, "timed out"));
 }
 
 }  // namespace
