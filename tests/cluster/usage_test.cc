@@ -97,8 +97,8 @@ TEST(UsageTest, AServiceCanLogJson) {
 
 std::string WriteConfigWithWrongKey(const TestCluster& cluster) {
   std::string config_path = cluster.GetScratchPath("client.toml");
-  ASSERT_TRUE(IsOk(WriteTextFile(config_path, GetValue(ReadTextFile(cluster.GetConfigPath())))));
-  ASSERT_TRUE(
+  EXPECT_TRUE(IsOk(WriteTextFile(config_path, GetValue(ReadTextFile(cluster.GetConfigPath())))));
+  EXPECT_TRUE(
       IsOk(WriteTextFile(cluster.GetScratchPath("cluster.key"), std::string(64, '1'), 0600)));
   return config_path;
 }
