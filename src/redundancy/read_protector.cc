@@ -107,6 +107,10 @@ Task<Status> ReadProtector::CreateMirror(FileId file, const FragmentEntry& entry
   if (entry.state == FragmentState::kRemote) request.member.delegate = {.server = entry.delegate};
   std::set<ServerId> full_holders;
   const auto send_request = [&](std::size_t index) -> Task<Result<EmptyReply>> {
+    // Overlapping reads keep one attempt alive. This ends it, so that the next lists the holders.
+    if (context_.peers.view().IsActing(holders[index])) {
+      co_return MakeError(ENOENT, "holder={} has failed over", holders[index]);
+    }
     auto reply = co_await context_.peers.Call(holders[index], request, kIndexCallTimeout);
     if (reply.status().code() != ENOSPC) co_return reply;
     full_holders.insert(holders[index]);

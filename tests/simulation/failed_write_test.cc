@@ -121,6 +121,19 @@ TEST_F(FailedWriteTest, BytesThatWereReadFromARebuiltShardSurviveTheLossOfTheirD
   EXPECT_EQ(ReadFirstUnit(), new_bytes);
 }
 
+TEST_F(FailedWriteTest, OverlappingReadsEndWhenTheOnlyMirrorHolderFailsOver) {
+  config_.server_count = 2;
+  StartCluster();
+  ReadFirstUnit();
+  FailWrite();
+  scenario_->GetHome(*file_, kStripeSize).CutPower();
+  const auto first = scenario_->Start(scenario_->client().Read(*file_, {kFirstUnit}, 1min));
+  scenario_->RunFor(300ms);
+  const auto second = scenario_->Start(scenario_->client(1).Read(*file_, {kFirstUnit}, 1min), 1);
+  SF_EXPECT_OK(scenario_->Wait(first));
+  SF_EXPECT_OK(scenario_->Wait(second));
+}
+
 TEST_F(FailedWriteTest, SizeIsRaisedOnlyIfTheBytesSurviveAFailover) {
   config_.server_count = 3;
   config_.fabric.min_delay = config_.fabric.max_delay = 2ms;
