@@ -374,6 +374,7 @@ class LateCopyTest : public FailedWriteTest {
 TEST_F(LateCopyTest, CachedBytesExpireBeforeAListingShowsTheCopy) {
   FailWriteWithDataInFlight();
   scenario_->fabric().HealAll();
+  scenario_->RunFor(200ms);  // The delegate grants no read lease just after it has stored the copy.
   ASSERT_FALSE(CheckNewBytesAppear(30));
   // A seek lists the shard as a pass does.
   ClientEngine& engine = scenario_->client(1).engine();
@@ -386,6 +387,7 @@ TEST_F(LateCopyTest, CachedBytesExpireBeforeAListingShowsTheCopy) {
 TEST_F(LateCopyTest, CachedBytesExpireBeforeAReloadShowsTheCopy) {
   FailWriteWithDataInFlight();
   scenario_->fabric().HealAll();
+  scenario_->RunFor(200ms);  // The delegate grants no read lease just after it has stored the copy.
   ASSERT_FALSE(CheckNewBytesAppear(30));
   scenario_->AddServer();  // The acting owner drops its cache.
   EXPECT_TRUE(CheckNewBytesAppear(200));
