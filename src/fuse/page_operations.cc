@@ -44,8 +44,7 @@ void RecordPageCopies(Shard& shard, const std::shared_ptr<FileNode>& node, std::
 }
 
 // Writes the pages whole, if their unchanged bytes undo no other write. Returns false otherwise.
-Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall& call,
-                                   SessionId session) {
+Task<Result<bool>> TryReplacePages(FileNode& node, const WriteCall& call, SessionId session) {
   const std::optional<ByteVector> copies = node.page_copies.GetBytes(call.GetKernelExtent());
   // The homes report the old buffered writes of other connections only.
   if (!copies || !node.write_behind.is_idle()) co_return false;
@@ -76,7 +75,7 @@ Task<bool> TryRewritePages(Shard& shard, FileNode& node, const WriteCall& call, 
   const auto replace_pages = [&]() -> Task<Result<bool>> {
     const Semaphore::Permit permit = co_await node.fragmented_write_back_mutex.Acquire();
     deadline = loop.Now() + kRewriteTimeout;
-    co_return co_await TryReplacePages(shard, node, call, session);
+    co_return co_await TryReplacePages(node, call, session);
   };
   RunningTask<Result<bool>> replacement(loop, replace_pages());
   while (may_continue()) {
@@ -115,8 +114,7 @@ Task<Status> WriteChanges(Shard& shard, FileNode& node, WriteCall& call,
     // The holder of the append lock may be waiting for these pages.
     transfer.deadline = TimePoint::min();
     permit = co_await node.fragmented_write_back_mutex.Acquire();
-    SF_CO_ASSIGN_OR_RETURN(const bool is_replaced,
-                           co_await TryReplacePages(shard, node, call, session));
+    SF_CO_ASSIGN_OR_RETURN(const bool is_replaced, co_await TryReplacePages(node, call, session));
     transfer.deadline = TimePoint::max();
     if (!is_replaced) changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
   } else if ((changes.empty() ? 0 : changes[0].data.size()) < call.data.size()) {
