@@ -14,3 +14,4 @@ An ordinary unmount succeeds only without calls in progress, and fails no job.
 **Cost:** A job that no longer needs the mount exits with 74 if a signal stops that mount.
 
 **Test:** `JobTest.ASignalThatStopsTheMountFailsAJobWithoutAnOpenFile` and `AForcedUnmountFailsAJobWithACallInProgress`.
+`tests/known_issues/run_misses_call_after_forced_unmount.py` expects the unreported call.

@@ -13,3 +13,4 @@ The results of libaio and io_uring arrive in rings that the program reads withou
 **Cost.** A `getrlimit` call for each short write, aio write and `fclose`.
 
 **Test.** `JobTest.AWriteBeyondTheFileSizeLimitFailsTheJob` and `OtherCallsBeyondTheFileSizeLimitFailTheJob`, which expect the failure without the library.
+`tests/known_issues/run_misses_asynchronous_write_beyond_limit.py` expects it for libaio and io_uring.
