@@ -193,6 +193,7 @@ Task<Result<std::optional<FileLock>>> FindLastingConflict(Shard& shard, FileId i
   while (true) {
     SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
                            co_await link.session().TestLock(id, lock, link.GetDeadline()));
+    if (conflict && conflict->session == 0) continue;  // Until its holder renews or expires.
     if (!conflict || conflict->pid != 0 || shard.loop().Now() >= wait_deadline) co_return conflict;
     SF_CO_RETURN_IF_ERROR(co_await link.WaitForLock(id, lock, wait_deadline));
   }
@@ -223,16 +224,18 @@ Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, Fil
     }
     co_return co_await Lock(shard, call, lock, wait_deadline);
   }
-  while (!shard.mount().connection().flush_takes_lock) {
+  const bool needs_close_monitor = shard.mount().connection().flush_takes_lock;
+  if (needs_close_monitor) co_await ReleaseLocksIfClosed(shard, *handle.node, GetHolderKey(lock));
+  while (true) {
     const Status status = co_await Lock(shard, call, lock, wait_deadline);
+    if (status.ok()) break;
     if (status.code() != EAGAIN) co_return status;
     SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
                            co_await FindLastingConflict(shard, handle.node->id, lock));
     if (conflict) co_return status;
   }
-  co_await ReleaseLocksIfClosed(shard, *handle.node, GetHolderKey(lock));
-  SF_CO_RETURN_IF_ERROR(co_await Lock(shard, call, lock, wait_deadline));
-  co_await StartCloseMonitor(shard, *handle.node, lock, request.caller().pid, kind);
+  if (needs_close_monitor)
+    co_await StartCloseMonitor(shard, *handle.node, lock, request.caller().pid, kind);
   co_return Status();
 }
 

@@ -1,6 +1,7 @@
 #include "meta/lock_manager.h"
 
 #include <algorithm>
+#include <map>
 
 #include "meta/lock_pages.h"
 #include "meta/migration_manager.h"
@@ -90,6 +91,14 @@ Task<Result<EmptyReply>> RemoveLocks(Operation& operation, SessionId session, Fi
   co_return EmptyReply();
 }
 
+// Before its first lock on a file, a program such as SQLite takes a shared lock for proof that a
+// live process has kept the file's mapped contents valid. The stores of a dead mount are lost.
+bool NeedsLiveHolder(const LockList& locks, const FileLock& lock, const FileLock& conflict) {
+  return conflict.mode == LockMode::kShared && conflict.session != lock.session &&
+         std::ranges::none_of(locks,
+                              [&](const FileLock& held) { return HaveSameOwner(held, lock); });
+}
+
 }  // namespace
 
 Task<Result<LockReply>> LockManager::SetLock(SetLockRequest request) {
@@ -110,11 +119,28 @@ Task<Result<LockReply>> LockManager::TestLock(TestLockRequest request) {
   SF_CO_RETURN_IF_ERROR(ValidateLock(request.lock));
   EventLoop& loop = runner_.loop();
   const TimePoint deadline = loop.Now() + kMaxWaitTime;
-  while (true) {
+  std::map<SessionId, Revision> first_lease_revisions;
+  for (bool is_first_read = true;; is_first_read = false) {
     Operation read(runner_.store(), /*is_retry=*/false);
     SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadLocks(read, request.file));
-    const LockReply reply{FindConflict(stored.locks, request.lock)};
-    if (!reply.conflict || !request.waits || loop.Now() >= deadline) co_return reply;
+    LockReply reply{FindConflict(stored.locks, request.lock)};
+    if (!reply.conflict) co_return reply;
+    if (request.waits) {
+      if (loop.Now() >= deadline) co_return reply;
+    } else {
+      if (!NeedsLiveHolder(stored.locks, request.lock, *reply.conflict)) co_return reply;
+      const SessionId holder = reply.conflict->session;
+      const std::string key = kSessionLeases.GetKey(holder);
+      SF_CO_ASSIGN_OR_RETURN(const auto lease,
+                             co_await ReadValue<SessionLease>(runner_.store(), key));
+      const Revision first_revision =
+          first_lease_revisions.try_emplace(holder, lease.revision).first->second;
+      if (!lease.value.is_ended && lease.revision > first_revision) co_return reply;
+      if (!is_first_read && loop.Now() >= deadline) {
+        reply.conflict->session = 0;  // The holder may be dead, so the client repeats the request.
+        co_return reply;
+      }
+    }
     co_await lock_changed_.WaitUntil(loop.Now() + AddJitter(loop, kPollInterval));
   }
 }

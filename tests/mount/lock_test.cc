@@ -155,6 +155,20 @@ TEST_F(LockTest, LocksAreReleasedWhenTheirProcessIsKilled) {
   EXPECT_EQ(Flock(second, LOCK_EX), 0);
 }
 
+// SQLite takes such a conflict for a live process, and then trusts its mapped index.
+TEST_F(LockTest, ASharedLockOfAKilledMountIsNoConflict) {
+  const FileDescriptor first = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(first, F_RDLCK, 0, 0), 0);
+  // Each reply follows a renewal, so none is in flight at the kill.
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0), EAGAIN);
+  EXPECT_EQ(FindConflict(second).l_type, F_RDLCK);
+  first_mount().Kill();
+  auto error = std::async(std::launch::async, [&] { return SetRangeLock(second, F_WRLCK, 0, 0); });
+  EXPECT_EQ(FindConflict(second).l_type, F_UNLCK);
+  EXPECT_EQ(error.get(), 0);
+}
+
 TEST_F(LockTest, AnySignalInterruptsAWaitForALock) {
   const FileDescriptor holder = OpenFile(GetSecondPath("file"));
   ASSERT_EQ(SetRangeLock(holder, F_WRLCK, 0, 0), 0);

@@ -129,6 +129,21 @@ TEST_F(SessionTest, HolderKnowsOfTheLossBeforeAnotherGetsTheLock) {
   EXPECT_NE(*RunTask(holder_.SetLock(kFile, kShared, GetDeadline())), session);
 }
 
+TEST_F(SessionTest, OnlyARenewalConfirmsASharedLockToAnOwnerWithoutLocks) {
+  const SessionId session = *RunTask(holder_.SetLock(kFile, kShared, GetDeadline()));
+  const auto find_conflict = [&] {
+    return *RunTask(other_.TestLock(kFile, kExclusive, GetDeadline()));
+  };
+  const TimePoint deadline = simulator_.Now() + 1min;
+  while (find_conflict().value().session != session) ASSERT_LT(simulator_.Now(), deadline);
+  simulator_.fabric().SetIsolated("holder", true);
+  ASSERT_EQ(SetLock(other_, kShared), 0);
+  EXPECT_EQ(find_conflict().value().session, session);
+  ASSERT_EQ(SetLock(other_, kUnlock), 0);
+  ASSERT_TRUE(find_conflict());
+  while (const auto conflict = find_conflict()) ASSERT_EQ(conflict->session, 0);
+}
+
 TEST_F(SessionTest, SessionOutlastsAnOutageOfTheStore) {
   const SessionId session = *RunTask(holder_.SetLock(kFile, kExclusive, GetDeadline()));
   faults_.is_unavailable = true;
