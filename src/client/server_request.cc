@@ -29,9 +29,14 @@ ServerRequest::~ServerRequest() {
 }
 
 Task<Status> ServerRequest::WaitForRetry(Status error) {
-  // A metadata service has accepted the key, so another cluster uses the server's last address.
-  last_error_ = error.code() == EACCES ? Status(ENOTCONN, error.message()) : std::move(error);
+  last_error_ = std::move(error);
   EventLoop& loop = call_.loop();
+  MetaClient& meta = call_.engine().meta;
+  if (last_error_.code() == EACCES) {
+    // Unless the metadata services refuse the key too, another cluster has the server's address.
+    const auto view = co_await meta.GetView(0s, loop.Now() + kLookupTimeout);
+    if (view.status().code() != EACCES) last_error_ = Status(ENOTCONN, last_error_.message());
+  }
   TimePoint retry_time;
   if (IsConnectionError(last_error_)) {
     retry_time = link_.RecordConnectionFailure();
@@ -51,7 +56,6 @@ Task<Status> ServerRequest::WaitForRetry(Status error) {
   }
   ++(is_busy ? call_.statistics().busy_count : call_.statistics().retry_count);
   co_await SleepUntil(loop, retry_time);
-  MetaClient& meta = call_.engine().meta;
   if (meta.cached_view()->FindServer(link_.id()) != nullptr) co_return Status();
   // The server is newer than the cached view, or it was removed after its last file was deleted.
   const LookupRequest lookup{.path = {call_.file()}};

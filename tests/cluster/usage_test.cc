@@ -111,6 +111,19 @@ TEST(UsageTest, AnUnreachableClusterOrAWrongKeyIsAnError) {
   EXPECT_TRUE(FailsWith(cluster.Run({"doctor"}), "checks failed"));
 }
 
+TEST(UsageTest, AnOpenFileGivesAnErrorAfterAChangeOfKeys) {
+  const TestCluster cluster({"--servers", "1"});
+  const Client client = cluster.Connect({.timeout = 20s});
+  const File file = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
+  const std::string address = cluster.GetStatus()["servers"][0]["address"];
+  cluster.Down();
+  ASSERT_TRUE(
+      IsOk(WriteTextFile(cluster.directory().GetPath("cluster.key"), std::string(64, '1'), 0600)));
+  cluster.Start(Server(0), {"--listen", address});
+  cluster.Up();
+  EXPECT_EQ(file.Write(0, AsBytes(address)).code(), EACCES);
+}
+
 TEST(UsageTest, AWrongKeyIsRefusedBesideAStoppedService) {
   const TestCluster cluster({"--servers", "1", "--metas", "3"});
   cluster.Stop(Meta(0));
