@@ -2,6 +2,8 @@
 #include <sstream>
 
 #include "base/text_file.h"
+#include "config/toml_file.h"
+#include "net/socket_address.h"
 #include "support/test_cluster.h"
 
 namespace stripeflow::test {
@@ -113,9 +115,14 @@ TEST(UsageTest, AnUnreachableClusterOrAWrongKeyIsAnError) {
 
 TEST(UsageTest, AnOpenFileGivesAnErrorAfterAChangeOfKeys) {
   const TestCluster cluster({"--servers", "1"});
-  const Client client = cluster.Connect({.timeout = 20s});
+  // No other process takes a port on the loopback address of the metadata service.
+  const std::string meta_address =
+      GetValue(ConfigFile::Load(cluster.GetConfigPath())).GetList("meta").at(0);
+  const std::string address = GetValue(SplitAddress(meta_address)).host + ":1025";
+  cluster.Stop(Server(0));
+  cluster.Start(Server(0), {"--listen", address});
+  const Client client = cluster.Connect({.timeout = 1min});
   const File file = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
-  const std::string address = cluster.GetStatus()["servers"][0]["address"];
   cluster.Down();
   ASSERT_TRUE(
       IsOk(WriteTextFile(cluster.directory().GetPath("cluster.key"), std::string(64, '1'), 0600)));
