@@ -1,16 +1,13 @@
-# A server that received no large packets from a client never failed over (partly open)
+# Open: a server whose link to a client drops large packets never fails over
 
 **Found by** an independent model-run test of the core.
 
 **Symptom.** With packets of over 1,400 bytes dropped, a write timed out after 60 s, and all servers stayed healthy.
 
-**Cause.** The client replaced each stalled connection, and the small replies on the new one ended the silence that it would have reported.
+**Cause.** The client replaces each stalled connection, and the small replies on the new one end the silence that it would have reported.
 
-**Fix.** The replacement starts with a probe of 9 KiB, and so stalls before any reply. The write then takes 11 to 13 s.
-The padding ends after two leases, so that small calls still get through to a server that cannot fail over.
+**A fix was undone.** d6e5aff started each replacement with a probe of 9 KiB, and the write then took 11 to 13 s. A second independent model-run test gave one client
+that fault towards all servers. It then failed a healthy server over again and again, so the cluster was unprotected for two thirds of the time.
+Padding the other probes would not suffice, since replies to small calls also count as proof that the client's own link works. A padded reply needs a new wire format.
 
-**Cost.** 9 KiB for each replaced connection. If the server cannot fail over, small calls wait for up to two leases after each large one. Servers of wire format 7 ignore the body of a probe, so the wire version is unchanged.
-
-**Open.** If large replies are dropped instead, small calls of the same client can still prevent the report. A padded reply needs a new wire format.
-
-**Tests.** `SmallMtuTest`, with an expected failure for the replies.
+**Tests.** `SmallMtuTest` has an expected failure for each direction, and checks that such a client causes no failover.

@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::size_t kMinBacklogSize = 32 * kKiB;
 constexpr Duration kMaxBacklogAge = 20ms;
-constexpr std::size_t kProbePaddingSize = 9 * kKiB;  // More than a jumbo frame.
 
 }  // namespace
 
@@ -111,29 +110,13 @@ Task<> ServerLink::WatchSilence() {
   }
 }
 
-// The replacement of a dead connection starts with a padded probe. On a link that drops only large
-// packets, the server then stays silent, so that ReachabilityCheck reports it.
 Task<> ServerLink::RunProbe() {
-  bool was_dead = co_await SendProbe(/*padding_size=*/0);
-  // If the server cannot fail over, small requests must get another connection.
-  const TimePoint deadline = loop_.Now() + 2 * pool_.GetSettings().GetLeaseDuration();
-  while (was_dead && request_count_ > 0 && loop_.Now() < deadline)
-    was_dead = co_await SendProbe(kProbePaddingSize);
-  is_probing_ = false;
-}
-
-Task<bool> ServerLink::SendProbe(std::size_t padding_size) {
   const std::uint64_t initial_reply_count = reply_count_;
-  Task<Result<PingReply>> ping = Channel::DecodeReply<PingReply>(
-      channel_.CallEncoded(PingRequest::kType, ByteVector(padding_size), TimePoint::max()));
+  const PingRequest request;
+  Task<Result<PingReply>> ping = channel_.Call(request, TimePoint::max());
   ping.Start();
-  bool was_dead = false;
-  const auto watch_connection = [&]() -> Task<> {
-    co_await DisconnectIfDead(channel_, pool_.options().probe_interval);
-    was_dead = true;
-  };
   TaskScope watchers;
-  watchers.Spawn(watch_connection());
+  watchers.Spawn(DisconnectIfDead(channel_, pool_.options().probe_interval));
   watchers.Spawn(WatchSilence());
   const Result<PingReply> reply = co_await ping;
   if (reply.ok()) {
@@ -143,7 +126,7 @@ Task<bool> ServerLink::SendProbe(std::size_t padding_size) {
   } else if (reply_count_ == initial_reply_count) {
     RecordConnectionFailure();
   }
-  co_return was_dead;
+  is_probing_ = false;
 }
 
 }  // namespace stripeflow::client

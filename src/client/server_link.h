@@ -55,8 +55,6 @@ class ServerLink {
  private:
   void CheckSilence();
   Task<> RunProbe();
-  // Returns whether it has closed the connection as dead.
-  Task<bool> SendProbe(std::size_t padding_size);
   Task<> WatchSilence();
   bool HasBacklog() const;
 
