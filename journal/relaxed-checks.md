@@ -111,3 +111,14 @@ A fifth independent model-run review read them. No replaced check is weaker, and
 | `Endpoint::CanDeliver` | Unchanged unless a test calls `DropLargePackets`. |
 | `AReclaimedFileIsDeletedOnServersWithoutItsRecords` | Its old assertions are unchanged. The added check of an empty file could not fail: it accepted success and every error. It now requires `ESTALE`. |
 | `ExpectedFailure.seed_*` | New. A replay that crashes, or whose violation lacks the word "expected", fails. `Simulation.RandomSeeds` is unchanged. |
+
+## The changes after 9d05454
+
+A sixth independent model-run review read the edits to the random runs, and replayed no seed. No oracle, limit or seed has changed, and it found no hidden product bug.
+
+| Edit | Verdict |
+|---|---|
+| 1f48a90, `EraseDriveIfPeerExpires` | The test was wrong: a hidden rollback beside an absent disk is outside the guarantee, and has an expected failure. **Weaker:** it also empties the disk when a live peer would reveal the loss, which is how three seeds found the bug of 87c0347. Only `RollbackBesideAbsentPeerTest` covers that now. On real processes, 8 short rollbacks beside an absent server read no old bytes. |
+| fb33789, `AcceptLostDisks` | The old test was right for the old product. The edit follows a documented cost: a restore now waits for both of two domains. As strict on data, since it does not set `has_lost_data`. It would miss a needless wait for one empty disk of such a domain; 4 real servers had none. |
+| 95db5df, the same with `starts_without_domains` | The test was wrong, since such a cluster can have two domains for a while. **Slightly weaker:** the condition is the plan's, so it would also end a wrong wait with three or four domains. It should count the domains of the restored view. 6 real servers in 3 domains, one of them emptied, needed no option. |
+| de1cf76, `accepts_data_loss` at each opening | The test was wrong: the server waited for its operator, as documented. As strict: the condition is the same, and only holds after a loss beyond the redundancy. A real operator must also restart the process. |
