@@ -60,7 +60,11 @@ Task<Result<ByteVector>> RecoverFragment(PeerTable& peers, FileId file, const Fr
     Result<ByteVector> data = co_await FetchReconstruction(peers, holder, file, fragment, {});
     if (data.ok()) co_return data;
   }
-  const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
+  FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
+  Result<ByteVector> data = co_await FetchFragment(peers, fragment.home, file, fragment, options);
+  if (data.status().code() != ENOSPC) co_return data;
+  // Unlike a background recovery, a foreground one needs no room at the home.
+  options.priority = IoPriority::kForeground;
   co_return co_await FetchFragment(peers, fragment.home, file, fragment, options);
 }
 

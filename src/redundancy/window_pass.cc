@@ -4,6 +4,7 @@
 
 #include "base/mix_bits.h"
 #include "redundancy/extents.h"
+#include "redundancy/member_fetch.h"
 #include "redundancy/rebuilt_disks.h"
 #include "redundancy/relocation.h"
 #include "redundancy/store_access.h"
@@ -69,6 +70,7 @@ WindowPass::WindowPass(RedundancyContext& context, const RunPassRequest& request
       servers_(ListServers(*layout_, context.server_id())),
       scope_(request.scope),
       records_losses_(request.window.records_losses),
+      is_repair_(request.window.is_repair),
       token_{request.window.file},
       state_{.is_reclamation = request.window.is_reclamation,
              .confirms_losses = !request.window.is_reclamation && !request.window.is_repair} {}
@@ -97,7 +99,10 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
   AddOutsideMembers();
   CheckScope();
   if (needed_scope_) co_return Status();
-  co_return co_await RestoreFragments();
+  SF_CO_RETURN_IF_ERROR(co_await RestoreFragments());
+  // A shard can exceed its disk after a failover, so a repair must not wait for room at the home.
+  if (is_repair_ && LacksSpace(state_)) co_return co_await RestoreAtDelegates();
+  co_return Status();
 }
 
 Status WindowPass::NoteActingOwners() {
@@ -349,6 +354,39 @@ Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRelocate(
   co_return outcomes;
 }
 
+bool WindowPass::HasPossibleHolder(const FragmentEntry& entry) const {
+  return !state_.placement.ExcludeDomains(disk_servers_, {entry.fragment.home, entry.delegate})
+              .empty();
+}
+
+Task<Status> WindowPass::RestoreAtDelegates() {
+  std::vector<KnownFragment*> fragments;
+  for (auto& [key, known] : state_.fragments) {
+    if (known.lacks_space && known.entry.state == FragmentState::kRemote &&
+        std::ranges::find(disk_servers_, known.entry.delegate) != disk_servers_.end() &&
+        HasPossibleHolder(known.entry)) {
+      fragments.push_back(&known);
+    }
+  }
+  const auto restore = [&](std::size_t index) { return RestoreAtDelegate(*fragments[index]); };
+  co_return co_await TryForEach(fragments.size(), kConcurrentCallCount, restore);
+}
+
+Task<Status> WindowPass::RestoreAtDelegate(KnownFragment& known) {
+  const FragmentEntry& entry = known.entry;
+  Status status = GetStatus(
+      co_await FetchFragment(context_.peers, entry.delegate, token_.file, entry.fragment, {}));
+  if (IsLossError(status)) {
+    const StoreCopyRequest request{token_.file, entry.fragment};
+    status = GetStatus(co_await context_.peers.Call(entry.delegate, request, kDataCallTimeout));
+  }
+  if (status.code() == ENOSPC) co_return Status();
+  SF_CO_RETURN_IF_ERROR(status);
+  known.lacks_space = false;
+  known.is_readable = known.stays_at_delegate = true;
+  co_return Status();
+}
+
 Task<Status> WindowPass::Execute(const WindowPlan& plan) {
   SF_CO_ASSIGN_OR_RETURN(const TrimResults trimmed, co_await TrimFragments(plan));
   const auto build = [&](std::size_t index) { return BuildGroup(plan.new_groups[index], trimmed); };
@@ -393,11 +431,9 @@ GroupMember WindowPass::MakeMember(const PlannedMember& planned, const TrimResul
                      .is_provisional = planned.is_provisional};
   // The delegate's read error may be transient, so a placeholder keeps the location too. Its holder
   // needs another domain.
-  const bool stays_remote = !known.is_readable || state_.acting_servers.contains(planned.key.home);
+  const bool stays_remote = !known.is_readable || !state_.CanStoreAtHome(known);
   if (stays_remote && known.entry.state == FragmentState::kRemote &&
-      (known.is_readable ||
-       !state_.placement.ExcludeDomains(disk_servers_, {planned.key.home, known.entry.delegate})
-            .empty())) {
+      (known.is_readable || HasPossibleHolder(known.entry))) {
     member.delegate = Dependency{.server = known.entry.delegate};
   }
   return member;

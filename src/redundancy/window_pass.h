@@ -62,6 +62,12 @@ class WindowPass {
   // CallRestore for an acting owner. It is repeated without the delegates that turn out to be full.
   Task<Result<std::vector<RestoreOutcome>>> CallRelocate(ServerId home,
                                                          std::span<const FragmentKey> keys);
+  // Whether a disk is outside the domains of the home and the delegate of the kRemote `entry`.
+  bool HasPossibleHolder(const FragmentEntry& entry) const;
+  // Runs RestoreAtDelegate for the kRemote fragments that lack space at their homes.
+  Task<Status> RestoreAtDelegates();
+  // Verifies the delegate's copy, or has it stored again. Sets `stays_at_delegate` on success.
+  Task<Status> RestoreAtDelegate(KnownFragment& known);
 
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;
@@ -77,6 +83,7 @@ class WindowPass {
   std::vector<ServerId> disk_servers_;  // Those that are not acting owners.
   const Extent scope_;
   const bool records_losses_;
+  const bool is_repair_;
   PassToken token_;
   WindowState state_;
   bool has_rebuilt_dead_disk_ = false;

@@ -130,7 +130,7 @@ class Planner {
       for (Item* hidden : ListHiddenItems(known)) {
         const std::vector<Extent>& extents = hidden->known->entry.fragment.extents;
         if (!HaveCommonBytes(extents, unprotected_extents)) continue;
-        const bool is_on_same_disk = !state_.acting_servers.contains(key.home);
+        const bool is_on_same_disk = state_.CanStoreAtHome(known);
         if (known.is_readable && is_on_same_disk && hidden->holders.empty() &&
             !state_.has_absent_disk)
           continue;

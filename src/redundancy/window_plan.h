@@ -16,6 +16,8 @@ struct KnownFragment : WindowFragment {
   // bytes count as live.
   bool is_outside = false;
   bool lacks_space = false;  // It is not lost, but its home has no room to restore it.
+  // Its home has no room for it, so it is readable at its delegate, and protected there.
+  bool stays_at_delegate = false;
 };
 
 struct HeldGroup {
@@ -24,12 +26,15 @@ struct HeldGroup {
 };
 
 struct WindowState {
+  bool CanStoreAtHome(const KnownFragment& known) const {
+    return !acting_servers.contains(known.entry.fragment.home) && !known.stays_at_delegate;
+  }
+
   // The server on which the data is, or will be once it is restored.
   ServerId GetLocation(const KnownFragment& known) const {
-    const ServerId home = known.entry.fragment.home;
-    return acting_servers.contains(home) && known.entry.state == FragmentState::kRemote
+    return !CanStoreAtHome(known) && known.entry.state == FragmentState::kRemote
                ? known.entry.delegate
-               : home;
+               : known.entry.fragment.home;
   }
 
   // A member of `groups` that is not here does not exist.

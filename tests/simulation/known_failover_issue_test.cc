@@ -75,29 +75,6 @@ TEST_F(KnownFailoverIssueTest, OldFileCanUseTheSpaceOfAddedServers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, old_capacity), "used_bytes");
 }
 
-TEST_F(KnownFailoverIssueTest, RepairEndsAfterAShardHasOutgrownItsAbsentDisk) {
-  config_.store.capacity = 4 * kMiB;
-  Start(kNeverRebuilds);
-  file_ = &scenario_->CreateFile("/narrow", /*stripe_count=*/1);
-  ServerNode& home = scenario_->GetHome(*file_, 0);
-  const std::uint64_t capacity = home.GetStatus().space.capacity_bytes;
-  std::uint64_t size = 0;
-  const auto append_until = [&](std::uint64_t end) {
-    for (; size < end; size += kFileSize / 4) scenario_->Write(*file_, {size, kFileSize / 4});
-  };
-  append_until(capacity / 2);
-  home.Kill();
-  WaitForFailover(home.id());
-  append_until(capacity * 9 / 8);
-  home.Start();
-  scenario_->RunFor(1min);
-  const bool is_healthy = home.GetStatus().state == ServerState::kHealthy;
-  test::ExpectKnownFailure(is_healthy, /*failure=*/false, /*success=*/true);
-  ExpectFileIntact();
-  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/narrow", kNoName, kLongTimeout)));
-  EXPECT_TRUE(scenario_->RunUntilHealthy());
-}
-
 TEST_F(KnownFailoverIssueTest, FileFromALongOutageOfTwoDomainsIsWritableAfterALaterLoss) {
   config_.server_count = 4;
   Start(kNeverRebuilds);

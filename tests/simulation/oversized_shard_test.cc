@@ -1,0 +1,127 @@
+#include "simulation/cluster/protection_audit.h"
+#include "simulation/cluster/store_contents.h"
+#include "simulation/failover_fixture.h"
+#include "support/test_helpers.h"
+
+// A shard that gets more data during a failover than its disk holds.
+namespace stripeflow::simulation {
+namespace {
+
+class OversizedShardTest : public FailoverTest {
+ protected:
+  // Leaves `home_` killed. One file has only that home, and the other has all servers.
+  void OverfillShard(Duration rebuild_delay) {
+    config_.store.capacity = 4 * kMiB;
+    Start(rebuild_delay);
+    narrow_file_ = &scenario_->CreateFile("/narrow", /*stripe_count=*/1);
+    home_ = &scenario_->GetHome(*narrow_file_, 0);
+    const std::uint64_t capacity = home_->GetStatus().space.capacity_bytes;
+    GrowNarrowFile(capacity / 2);
+    home_->Kill();
+    WaitForFailover(home_->id());
+    GrowNarrowFile(capacity * 9 / 8);
+    scenario_->Write(*file_, {kFileSize / 2, kFileSize});
+  }
+
+  void GrowNarrowFile(std::uint64_t min_size) {
+    for (; narrow_size_ < min_size; narrow_size_ += kFileSize / 4) {
+      scenario_->Write(*narrow_file_, {narrow_size_, kFileSize / 4});
+    }
+  }
+
+  ServerNode& GetSpareServer(std::size_t index) {
+    return GetServer(narrow_file_->handle.layout.servers.at(index + 1));
+  }
+
+  void ExpectFilesIntact() {
+    ExpectFileIntact();
+    EXPECT_EQ(scenario_->Read(*narrow_file_, {0, narrow_size_ + 1}, 1).size(), narrow_size_);
+  }
+
+  void ExpectFilesProtected() {
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    SF_EXPECT_OK(AuditProtection(*scenario_));
+    ExpectFilesIntact();
+  }
+
+  std::size_t CountRemoteFragments() {
+    std::size_t fragment_count = 0;
+    for (const FileRecords& records : ListAllRecords(*scenario_)) {
+      fragment_count += std::ranges::count_if(records.fragments, [](const StoredFragment& stored) {
+        return stored.entry.state == FragmentState::kRemote;
+      });
+    }
+    return fragment_count;
+  }
+
+  ServerNode* home_ = nullptr;
+  TrackedFile* narrow_file_ = nullptr;
+  std::uint64_t narrow_size_ = 0;
+};
+
+TEST_F(OversizedShardTest, SurvivesTheLossOfEachDiskInTurn) {
+  OverfillShard(kNeverRebuilds);
+  home_->Start();
+  ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  for (const auto& server : scenario_->servers()) {
+    scenario_->RepairDisk(*server, {});
+    ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  }
+  for (const auto& server : scenario_->servers()) {
+    server->Kill();
+    WaitForFailover(server->id());
+    ExpectFilesIntact();
+    server->Start();
+    ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  }
+}
+
+TEST_F(OversizedShardTest, RepairsEndAfterAReturnFromARebuild) {
+  OverfillShard(/*rebuild_delay=*/10s);
+  WaitForRebuild(home_->id());
+  home_->Start();
+  ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  scenario_->RepairDisk(GetSpareServer(0), {});
+  ExpectFilesProtected();
+}
+
+TEST_F(OversizedShardTest, RepairEndsAfterAReturnOnAnEmptyDisk) {
+  OverfillShard(kNeverRebuilds);
+  scenario_->RepairDisk(*home_, {});
+  ExpectFilesProtected();
+}
+
+TEST_F(OversizedShardTest, DataMovesHomeOnceItHasRoom) {
+  OverfillShard(kNeverRebuilds);
+  home_->Start();
+  ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  scenario_->RunFor(30s);
+  ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  EXPECT_GT(CountRemoteFragments(), 0);
+  narrow_size_ = narrow_size_ * 3 / 4;
+  SF_EXPECT_OK(
+      scenario_->Run(scenario_->client().Truncate(*narrow_file_, narrow_size_, kLongTimeout)));
+  scenario_->RunFor(2min);
+  EXPECT_EQ(CountRemoteFragments(), 0);
+  ExpectFilesProtected();
+}
+
+using KnownOversizedShardIssueTest = OversizedShardTest;
+
+// An expected failure: a home cannot move a fragment from an absent delegate to another one.
+TEST_F(KnownOversizedShardIssueTest, RebuildOfAnAbsentDelegateEnds) {
+  OverfillShard(/*rebuild_delay=*/1min);
+  home_->Start();
+  ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  ServerNode& delegate = GetSpareServer(0);
+  delegate.Kill();
+  WaitForFailover(delegate.id());
+  scenario_->RunFor(4min);
+  test::ExpectKnownFailure(GetShard(delegate.id()).is_rebuilt, /*failure=*/false, /*success=*/true);
+  ExpectFilesIntact();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/narrow", kNoName, kLongTimeout)));
+  WaitForRebuild(delegate.id());
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
