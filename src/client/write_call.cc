@@ -111,6 +111,10 @@ class WriteCall {
     co_return order_.ListAppendedParts();
   }
 
+  bool MayOverlapReplacement() const {
+    return order_.has_seen_replacement() || order_.may_have_missed_appends();
+  }
+
  private:
   std::vector<std::uint64_t> GetShareSizes() const {
     std::vector<std::uint64_t> sizes(call_.layout().stripe_count);
@@ -237,11 +241,17 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
   if (versions != nullptr) write.UseVersions(*versions);
   SF_CO_RETURN_IF_ERROR(co_await write.Run());
   if (versions != nullptr) co_return co_await write.CheckNotReplaced(*versions);
-  // Once is enough, since any later append sees the first attempt.
-  SF_CO_ASSIGN_OR_RETURN(const auto appended_parts, co_await write.FindAppendedParts());
-  if (appended_parts.empty()) co_return Status();
-  WriteCall rewrite(call, appended_parts, access);
-  co_return co_await rewrite.Run();
+  SF_CO_ASSIGN_OR_RETURN(auto appended_parts, co_await write.FindAppendedParts());
+  while (!appended_parts.empty()) {
+    const std::vector<WriteExtent> parts = std::exchange(appended_parts, {});
+    WriteCall rewrite(call, parts, access);
+    SF_CO_RETURN_IF_ERROR(co_await rewrite.Run());
+    // A later append sees the first attempt. A replacement does not if an earlier one has hidden
+    // it.
+    if (!rewrite.MayOverlapReplacement()) break;
+    SF_CO_ASSIGN_OR_RETURN(appended_parts, co_await rewrite.FindAppendedParts());
+  }
+  co_return Status();
 }
 
 Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent) {

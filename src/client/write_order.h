@@ -36,6 +36,7 @@ class WriteOrder {
     void AddVersionedBytes(std::uint32_t stripe_index, std::uint64_t size);
     // Whether a server may have lost an announcement from after the start of this write.
     bool may_have_missed_appends() const { return may_have_missed_appends_; }
+    bool has_seen_replacement() const { return replaced_span_.size != 0; }
     void MarkAllAppended() { appended_span_ = {0, kMaxFileSize}; }
     // For a buffered write to which the replacements so far have given way.
     void IgnoreReplacements() { replaced_span_ = {}; }

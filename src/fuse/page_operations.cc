@@ -1,5 +1,6 @@
 #include "fuse/page_operations.h"
 
+#include "base/scope_exit.h"
 #include "base/task_group.h"
 #include "fuse/mount.h"
 #include "fuse/page_drops.h"
@@ -13,6 +14,9 @@ namespace {
 constexpr Duration kFirstReadTimeout = kNoticeTimeout / 4;
 constexpr Duration kRewriteTimeout = 2s;
 constexpr Duration kRewritePollInterval = 5ms;
+// A file's rewrites run one at a time, with a commit each, so the queue of small ones is bounded.
+constexpr std::size_t kMinLargeRewriteSize = 256 * kKiB;
+constexpr int kMaxSmallRewriteCount = 16;
 constexpr int kMaxLoweringFailureCount = 2;
 
 // The descriptors of so many changes would take more space than the pages.
@@ -68,10 +72,17 @@ Task<bool> TryRewritePages(Shard& shard, FileNode& node, const WriteCall& call, 
   EventLoop& loop = shard.loop();
   TimePoint deadline = TimePoint::max();
   const auto may_continue = [&] {
-    return loop.Now() < deadline && node.watch.notice_count == 0 && !MayBeDroppingPages(node.id) &&
-           !node.kernel_size.has_active_write() && node.truncate_token.use_count() == 1;
+    return loop.Now() < deadline && !node.AreRewritesSuspended() && node.watch.notice_count == 0 &&
+           !MayBeDroppingPages(node.id) && !node.kernel_size.has_active_write() &&
+           node.truncate_token.use_count() == 1;
   };
-  if (!may_continue()) co_return false;
+  const bool is_small = call.data.size() < kMinLargeRewriteSize;
+  if (!may_continue() || (is_small && node.small_rewrite_count == kMaxSmallRewriteCount))
+    co_return false;
+  if (is_small) ++node.small_rewrite_count;
+  const ScopeExit leave_queue([&] {
+    if (is_small) --node.small_rewrite_count;
+  });
   const auto replace_pages = [&]() -> Task<Result<bool>> {
     const Semaphore::Permit permit = co_await node.fragmented_write_back_mutex.Acquire();
     deadline = loop.Now() + kRewriteTimeout;
@@ -84,6 +95,8 @@ Task<bool> TryRewritePages(Shard& shard, FileNode& node, const WriteCall& call, 
     const Result<bool> is_replaced = replacement.TakeResult();
     co_return is_replaced.ok() && *is_replaced;
   }
+  // Otherwise the timeouts of the queued requests would add up.
+  if (loop.Now() >= deadline) node.SuspendRewrites();
   co_return false;
 }
 

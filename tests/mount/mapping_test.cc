@@ -275,6 +275,23 @@ TEST_F(MappedFileTest, StoresOfEqualBytesAreWritten) {
       2min));
 }
 
+TEST_F(MappedFileTest, AWriteBackOfSeparateRangesEndsDuringAMetadataOutage) {
+  // One timeout for each range would exceed that of the test.
+  constexpr std::size_t kStride = 320 * kKiB;
+  constexpr std::size_t kSize = 48 * kStride;
+  ASSERT_EQ(::ftruncate(file_.get(), kSize), 0);
+  SharedMapping mapping(file_, kSize, kReadWrite);
+  const std::string data = "x" + std::string(256 * kKiB, '\0');
+  for (std::size_t offset = 0; offset < kSize; offset += kStride) mapping.Store(offset, data);
+  cluster().Pause(Meta(0));
+  auto error = std::async(std::launch::async, [&] { return mapping.Synchronize(); });
+  EXPECT_EQ(error.wait_for(40s), std::future_status::ready);
+  cluster().Resume(Meta(0));
+  EXPECT_EQ(error.get(), 0);
+  for (std::size_t offset = 0; offset < kSize; offset += kStride)
+    EXPECT_EQ(ReadAt(other_, offset, 1), "x");
+}
+
 TEST_F(MappedFileTest, SmallIntegersTakeNoMoreSpaceThanTheirPages) {
   constexpr std::size_t kSize = 8 * kMiB;
   const auto get_used_size = [&] {

@@ -148,5 +148,34 @@ TEST_F(AppendRestartTest, WithoutAppendsTheWriteIsNotRepeated) {
   EXPECT_EQ(ReadRecord(), record_);
 }
 
+using ReplacementTest = RestartFixture;
+
+// Each replacement keeps the bytes that it has read, like the write-back of a mapped page.
+TEST_F(ReplacementTest, ConsecutiveReplacementsDoNotUndoAWrite) {
+  const auto replace_repeatedly = [&]() -> Task<Status> {
+    const EngineFilePtr file = OpenFile();
+    ByteVector bytes(kRecordSize);
+    for (int index = 0; index < 6; ++index) {
+      auto read = second_engine_.Read(file, {{0, bytes}}, GetDeadline());
+      SF_CO_RETURN_IF_ERROR(co_await read);
+      auto replacement = second_engine_.TryAppend(
+          file, {.replaced_data = bytes}, bytes, [] { return Status(); }, GetDeadline());
+      SF_CO_RETURN_IF_ERROR(co_await replacement);
+    }
+    co_return Status();
+  };
+  RunOnSecondClient(second_engine_.Write(OpenFile(), {{0, record_}}, GetDeadline()));
+  for (int round = 1; round <= 100; ++round) {
+    // Each bandwidth gives the attempts of the write another timing.
+    scenario_.fabric().SetBandwidth(scenario_.clients()[0]->host(), round * 50 * kKiB);
+    const ByteVector expected(kRecordSize, static_cast<std::byte>(round));
+    const auto replacements = scenario_.Start(replace_repeatedly(), 1);
+    SF_EXPECT_OK(scenario_.Run(
+        scenario_.client(0).engine().Write(OpenFile(), {{0, expected}}, GetDeadline())));
+    SF_EXPECT_OK(scenario_.Wait(replacements));
+    ASSERT_TRUE(ReadRecord() == expected) << "round=" << round;
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation
