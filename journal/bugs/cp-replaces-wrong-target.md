@@ -8,5 +8,8 @@
 **Cause.** The check of a trailing slash depended on `-r` instead of the source's type. Only the literal `/dev/stdout` counted as a descriptor.
 
 **Fix.** A trailing slash needs a directory as the source or target. Any target that leads to a descriptor of the command is written through that descriptor, if it was inherited.
+A second independent model-run test then appended a large file to itself without end, so a descriptor of the source is refused.
+
+**Limit.** A path under `/proc` to a descriptor of another process counts as a symbolic link, so its file is replaced.
 
 **Tests.** `FileToolsTest.ATrailingSlashCreatesOnlyADirectory` and `FileToolsTest.ACopyToADescriptorDoesNotReplaceItsFile`.

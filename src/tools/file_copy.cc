@@ -263,6 +263,13 @@ Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
   if (!is_target_regular) {
     SF_ASSIGN_OR_RETURN(const auto target,
                         copy.target.directory->Open(copy.target.path, {.can_write = true}));
+    SF_ASSIGN_OR_RETURN(const FileAttributes target_attributes, target->GetAttributes());
+    // An append to the source would never end. The time tells files of two file systems apart.
+    if (S_ISREG(target_attributes.mode) && target_attributes.id == initial_attributes.id &&
+        target_attributes.modification_time_ns == initial_attributes.modification_time_ns) {
+      return MakeError(EINVAL, "{} and {} are the same file", copy.source.ToString(),
+                       copy.target.ToString());
+    }
     SF_ASSIGN_OR_RETURN(const std::uint64_t size,
                         transfer(std::bind_front(&FileAccess::Write, target.get())));
     // It may be a block device, or a standard output that is redirected to a file.

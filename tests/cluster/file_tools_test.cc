@@ -167,6 +167,9 @@ TEST_F(FileToolsTest, ACopyToADescriptorDoesNotReplaceItsFile) {
     EXPECT_TRUE(IsOk(RunScript(script, path))) << target;
     EXPECT_EQ(fs::file_size(path), 111) << target;
   }
+  EXPECT_TRUE(FailsWith(
+      RunScript(R"(ulimit -f 1000; "$0" cp "$1" /dev/fd/3 3>>"$1")", WriteLocalFile("output", 10)),
+      "same file"));
   // The command's own descriptors are not the caller's.
   EXPECT_TRUE(FailsWith(RunScript(R"("$0" cp sf:/file /dev/fd/3 3>&-)", ""), "/dev/fd/3"));
 }
