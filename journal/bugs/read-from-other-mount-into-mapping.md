@@ -21,3 +21,4 @@ A direct read of another file system reaches no mount, and `folio_unmap_invalida
 (three alternating runs, with two to three runnable threads for each CPU).
 
 **Test:** `ReadIntoMappingTest.AReadFromAnotherMountSurvivesTheLossOfItsPages`, which expects the failure for io_uring.
+`tests/known_issues/equal_libaio_reads_into_other_mount_fail.py` expects the `EIO` of two equal reads in one `io_submit`, which an independent model-run test of the mount found.
