@@ -30,6 +30,11 @@ bool MayExceedParity(const RedundancyContext& context, std::vector<ServerId> los
   });
 }
 
+// True while only the peers describe what was written or rebuilt under an acting owner.
+bool IsReturningFromFailover(const RedundancyContext& context) {
+  return context.is_scanning_after_return && context.GetShardState().has_returned;
+}
+
 }  // namespace
 
 std::vector<ServerId> ListUnmarkedLosses(const LossMap& losses, FileId file, const FileState& state,
@@ -90,9 +95,7 @@ Task<Result<bool>> DamageMarker::MarkFileIfDamaged(const ListedFile& file,
       (file.layout.redundancy == Redundancy::kNone || !std::ranges::all_of(peers, is_covered))) {
     version = own_loss->version;
   }
-  // Only two peers describe what was written or rebuilt while the shard had an acting owner.
-  if (context_.is_scanning_after_return && context_.GetShardState().has_returned &&
-      peers.size() > 1) {
+  if (IsReturningFromFailover(context_) && peers.size() > 1) {
     SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
     if (!IsLossCovered(context_.peers.view(), file.layout,
                        ListUnmarkedLosses(losses, file.id, state, self))) {
@@ -111,6 +114,11 @@ Task<Status> DamageMarker::MarkFile(FileId file, const Layout& layout, Version v
   DamageRequest request{.file = file, .sender = {self, context_.options.incarnation}};
   SF_CO_ASSIGN_OR_RETURN(request.marks, co_await ListForeignMarks(file, layout, state));
   if (request.marks.empty() && state.GetDamageVersion(self) >= version) co_return Status();
+  // ListUnmarkedLosses takes a peer's mark as proof that the marks of all shards that had an acting
+  // owner cover that peer's loss. That includes this shard, and `version` may precede its failover.
+  if (!request.marks.empty() && IsReturningFromFailover(context_)) {
+    version = std::max(version, context_.GetFirstVersion());
+  }
   request.marks.push_back({self, version});
   // ListUnmarkedLosses relies on finding this server's mark only together with the earlier ones.
   request.marks.insert(request.marks.end(), state.damage_marks.begin(), state.damage_marks.end());

@@ -72,6 +72,32 @@ TEST_F(DamageMarkTest, FailoverDuringARepairRevealsNoOlderWrite) {
   for (TrackedFile* file : files) EXPECT_THAT(ListDamagedHomes(*file), ElementsAre(0, 1, 2));
 }
 
+// Server 0 marks shard 1, which then looks as if server 1 had marked shard 0.
+TEST_F(DamageMarkTest, MarkForAnotherReturningShardRevealsNoOlderWrite) {
+  config_.server_count = 3;
+  for (int index = 0; index < 8 && !HasFailure(); ++index) {
+    SCOPED_TRACE(index);
+    Start(kNeverRebuilds);
+    GetServer(1).Kill();
+    WaitForFailover(1);
+    // The partition keeps both repairs from ending.
+    scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
+    GetServer(1).Start();
+    WaitForState(1, ServerState::kCatchingUp);
+    EmptyDisks({0});
+    WaitForState(0, ServerState::kCatchingUp);
+    scenario_->Write(*file_, kWholeFile);
+    GetServer(0).Kill();
+    scenario_->fabric().HealAll();
+    scenario_->Write(*file_, kWholeFile);
+    ASSERT_TRUE(GetShard(1).has_returned);
+    EmptyDisks({1, 2});
+    scenario_->RunFor(index * 130ms);
+    ReturnShard(0);
+    EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1, 2));
+  }
+}
+
 TEST_F(DamageMarkTest, FileThatIsNewerThanTheFirstOfTwoLossesIsIntact) {
   Start(kNeverRebuilds);
   scenario_->fabric().Partition(GetServer(0).host(), GetServer(2).host());
