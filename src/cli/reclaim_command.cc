@@ -82,19 +82,8 @@ class ReclaimCommand final : public MonitorCommand {
 
   static Status DeleteFiles(ClusterMonitor& monitor, const ClusterView& view,
                             const StoredFiles& files) {
-    // The layouts are unknown, and a server without a record of a file must refuse its calls too.
-    std::vector<std::vector<ServerId>> server_sets;
-    for (const ServerInfo& server : view.servers) {
-      if (server_sets.empty() || server_sets.back().size() == kMaxServerSetSize)
-        server_sets.emplace_back();
-      server_sets.back().push_back(server.id);
-    }
-    for (const auto& entry : files) {
-      for (const std::vector<ServerId>& servers : server_sets) {
-        SF_RETURN_IF_ERROR(
-            monitor.CallMeta(DeleteUnknownFileRequest{entry.first, servers}, kMetaTimeout));
-      }
-    }
+    for (const auto& entry : files)
+      SF_RETURN_IF_ERROR(DeleteUnknownFile(monitor, view, entry.first, kMetaTimeout));
     return monitor.CallMeta(ReleaseRetainedFilesRequest(), kMetaTimeout).status();
   }
 

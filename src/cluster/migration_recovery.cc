@@ -110,10 +110,23 @@ bool DoCopiesNeedRepair(const ClusterView& view) {
          std::ranges::any_of(view.servers, &ServerInfo::MayLackUnknownFiles);
 }
 
+// Deletes the copies between `copy` and its original. The restore may have lost their deletions,
+// and their open descriptors would then read outdated bytes.
+Status DeleteIntermediateCopies(ClusterMonitor& monitor, const ClusterView& view,
+                                const DetachedCopy& copy) {
+  const std::vector<FileId>& originals = copy.origin.originals;
+  for (auto id = originals.rbegin(); id != originals.rend() && *id != copy.original; ++id) {
+    const Status status = DeleteUnknownFile(monitor, view, *id, kMigrationCallTimeout);
+    SF_RETURN_IF_ERROR(status.code() == EEXIST ? RemoveCopy(monitor, *id) : status);
+  }
+  return {};
+}
+
 // Only stages the replacement if the copy needs a repair. Waits until `lock_deadline` for the
 // release of the locks that the backup has.
 Status ReplaceOriginal(ClusterMonitor& monitor, const ClusterView& view, const DetachedCopy& copy,
                        TimePoint lock_deadline) {
+  SF_RETURN_IF_ERROR(DeleteIntermediateCopies(monitor, view, copy));
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, copy.original));
     ReplaceFileRequest request{

@@ -28,6 +28,20 @@ Result<StoredFiles> ListUnknownFiles(ClusterMonitor& monitor,
   return files;
 }
 
+Status DeleteUnknownFile(ClusterMonitor& monitor, const ClusterView& view, FileId file,
+                         Duration timeout) {
+  // The layout is unknown, and a server without a record of the file must refuse its calls too.
+  std::vector<std::vector<ServerId>> server_sets;
+  for (const ServerInfo& server : view.servers) {
+    if (server_sets.empty() || server_sets.back().size() == kMaxServerSetSize)
+      server_sets.emplace_back();
+    server_sets.back().push_back(server.id);
+  }
+  for (const std::vector<ServerId>& servers : server_sets)
+    SF_RETURN_IF_ERROR(monitor.CallMeta(DeleteUnknownFileRequest{file, servers}, timeout));
+  return {};
+}
+
 Result<FileIdRange> FetchRetainedIds(ClusterMonitor& monitor) {
   SF_ASSIGN_OR_RETURN(const FileIdFloorReply reply,
                       monitor.CallMeta(FileIdFloorRequest(), kMigrationCallTimeout));

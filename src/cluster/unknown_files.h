@@ -15,6 +15,10 @@ using StoredFiles = std::map<FileId, std::vector<ServerId>>;
 Result<StoredFiles> ListUnknownFiles(ClusterMonitor& monitor,
                                      const std::vector<ServerInfo>& servers);
 
+// Deletes `file` on all servers of `view`. Returns EEXIST if etcd has it.
+Status DeleteUnknownFile(ClusterMonitor& monitor, const ClusterView& view, FileId file,
+                         Duration timeout);
+
 // See FileIdFloorReply::retained_ids.
 Result<FileIdRange> FetchRetainedIds(ClusterMonitor& monitor);
 

@@ -267,6 +267,45 @@ TEST(LifecycleTest, ACopyIsRecoveredIfTheDeletionOfItsOriginalWasLostWithEtcd) {
   EXPECT_TRUE(actual == expected);
 }
 
+// The deletion of the first of two copies has not reached the servers. With `is_in_backup`, the
+// backup has that copy under its temporary name.
+TEST(LifecycleTest, TheRecoveryOfACopyDeletesTheIntermediateOne) {
+  for (const bool is_in_backup : {false, true}) {
+    SCOPED_TRACE(is_in_backup);
+    const TestCluster cluster({"--servers", "2", "--redundancy", "none", "--lease-duration", "5s"});
+    const Client client = cluster.Connect();
+    const auto open_file = [&](const std::string& path) {
+      return GetValue(client.Open(path, {.can_write = true, .creates = true}));
+    };
+    const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+    ByteVector data = GenerateBytes(kMiB, 1);
+    const auto write_file = [&](const std::string& path) {
+      EXPECT_TRUE(IsOk(open_file(path).Write(0, data)));
+      return GetValue(monitor->CallMeta(LookupRequest{{.path = path}}, 1min));
+    };
+    const std::string intermediate_path = "/" + MakeTemporaryName(GetCopyTag(0));
+    FileInfo source = write_file("/file");
+    if (is_in_backup) write_file(intermediate_path);
+    BackUpEtcd(cluster);
+    cluster.Up();
+    std::vector<FileId> originals;
+    for (const FileInfo& copy : {write_file(intermediate_path), write_file("/latest")}) {
+      originals.push_back(source.id);
+      const CopyOrigin origin{copy.entry_revision, originals, copy.layout};
+      const MigrationState seal(MakeSealSequence(origin.revision));
+      ASSERT_TRUE(IsOk(UpdateMigration(*monitor, std::exchange(source, copy), seal)));
+      ASSERT_TRUE(IsOk(UpdateMigration(*monitor, copy, MigrationState(0, origin))));
+    }
+    const File intermediate_file = open_file(intermediate_path);
+    RestoreEtcd(cluster);
+    cluster.WaitUntilHealthy();
+
+    ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
+    ASSERT_TRUE(IsOk(open_file("/file").Write(0, GenerateBytes(kMiB, 2))));
+    EXPECT_EQ(intermediate_file.Read(0, data).status().code(), ESTALE);
+  }
+}
+
 TEST(LifecycleTest, ARecoveredCopyReadsNoHolesFromADiskThatWasLostAfterTheRestore) {
   const TestCluster cluster({"--servers", "3", "--redundancy", "none", "--lease-duration", "5s"});
   const auto open_file = [&] {
