@@ -21,5 +21,7 @@ replaced disks count, and so do disks that have been down since the backup. Two 
 **Limit.** If half of those servers have been down since the backup, and all others stay down, the rollback cannot be noticed. A stale disk that starts then, and is in a newer file's server set, still counts that file as deleted.
 
 **Cost.** After a service's start or an election, a stale disk waits for those servers. Until `reclaim --delete`, a disk that was replaced after the restore has no watermark, so it accepts writes to an open file that was deleted before the backup.
+An independent model-run test showed that with `none`, and with parity once all disks had been replaced. Reads ask etcd, but the write path has no step that could wait for it,
+and trusting the floor again would bring back the loss of files. `SecondRestoreTest.AReplacedDiskRefusesWritesToAFileThatWasDeletedBeforeTheBackup` expects that failure.
 
 **Test.** `EarlyEmptyDiskTest`; `RaisedFloorTest.ItDeletesNoNewerFile`; `SecondRestoreTest.ReplacedDisksDoNotConfirmARolledBackEtcd`. `RaisedFloorTest.AnEmptyDiskDeletesNoNewerFile` expects the failure of the limit.

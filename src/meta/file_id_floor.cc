@@ -38,4 +38,10 @@ Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const Rollback
   co_return FileIdFloorReply{next_id.value, restore.value.retained_ids};
 }
 
+Task<Status> RewriteFileIdFloor(Operation& operation) {
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FloorRecord>(kFileIdFloorKey));
+  operation.Write(kFileIdFloorKey, stored.value);
+  co_return Status();
+}
+
 }  // namespace stripeflow::meta

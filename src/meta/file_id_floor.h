@@ -13,4 +13,8 @@ Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const Rollback
                                               Duration max_age, Operation& operation,
                                               const FileIdFloorRequest& request);
 
+// Gives the floor a new revision, so that RollbackGuard counts a server that joins in `operation`
+// among those that must confirm etcd. Requires RollbackGuard::is_confirmed_by_majority.
+Task<Status> RewriteFileIdFloor(Operation& operation);
+
 }  // namespace stripeflow::meta

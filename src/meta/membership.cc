@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "meta/file_id_floor.h"
 #include "meta/file_queries.h"
 #include "meta/registration.h"
 #include "meta/shard_moves.h"
@@ -148,7 +149,13 @@ Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
     co_return co_await RegisterActingOwner(operation, views_, request,
                                            runner_.loop().GetUnixTimeNs());
   }
+  SF_CO_ASSIGN_OR_RETURN(const auto next_id,
+                         co_await ReadValue<FileId>(operation.store(), kNextFileIdKey));
   Result<RegisterReply> reply = co_await RegisterServer(operation, views_, request);
+  if (reply.ok() && reply->disk_state == DiskState::kNew && next_id.exists() &&
+      guard_.is_confirmed_by_majority()) {
+    SF_CO_RETURN_IF_ERROR(co_await RewriteFileIdFloor(operation));
+  }
   if (reply.status().code() == EADDRINUSE) {
     auto recall =
         runner_.Run<bool>([&](Operation& other) { return RecallShard(other, request.server); });

@@ -100,8 +100,8 @@ Task<Status> RollbackGuard::CheckWitness(SnapshotStore& snapshot, ServerId serve
                                          EtcdWitness witness) {
   const std::string lease_key = kServerLeases.GetKey(server);
   const std::string server_key = kServers.GetKey(server);
-  std::vector<KeyRange> keys = {
-      {lease_key}, {server_key}, {kLastEventKey}, {kLastMutationKey}, {kRestoreKey}};
+  std::vector<KeyRange> keys = {{lease_key},        {server_key},  {kLastEventKey},
+                                {kLastMutationKey}, {kRestoreKey}, {kNextFileIdKey}};
   const EtcdChange& change = witness.last_change;
   const std::string writer_key = kWriters.GetKey(change.writer_id);
   keys.push_back({writer_key});
@@ -233,7 +233,7 @@ void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
       disk_server_ids.erase(kShards.ParseId(shard.key));
   }
   // Any number of new servers and empty disks can join a rolled-back etcd, and they know nothing of
-  // its lost history. The floor does not rise in one, so the servers from before that rise do.
+  // its lost history. The floor is not written in one, so the servers up to that write do.
   std::set<std::uint64_t> original_server_ids;
   for (const KeyValue& server : servers) {
     const std::uint64_t id = kServers.ParseId(server.key);

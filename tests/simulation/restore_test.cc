@@ -828,6 +828,20 @@ TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
   }
 }
 
+// A known issue: the new disk has no watermark while the restore retains file ids.
+TEST_F(SecondRestoreTest, AReplacedDiskRefusesWritesToAFileThatWasDeletedBeforeTheBackup) {
+  config_.redundancy = Redundancy::kNone;
+  Start();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
+  DeleteManyFiles();
+  backup_ = scenario_->BackUpEtcd();
+  Restore();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ReplaceDisks({scenario_->GetHome(*file_, 0).id()});
+  const Status status = scenario_->Run(scenario_->client().Write(*file_, {{0, 1}}, kLongTimeout));
+  test::ExpectKnownFailure(status.code(), /*failure=*/0, /*success=*/ESTALE);
+}
+
 class EarlyEmptyDiskTest : public SecondRestoreTest {
  protected:
   // The rebuilt servers `ids` start on empty disks before the first of two restores is accepted.
@@ -944,6 +958,21 @@ TEST_F(SecondRestoreTest, ReplacedDisksDoNotConfirmARolledBackEtcd) {
   scenario_->RunFor(1min);
   ASSERT_TRUE(scenario_->GetView().FindServer(1)->is_live);
   EXPECT_LE(GetWatermark(1), newer_file_->id());
+}
+
+TEST_F(SecondRestoreTest, ServersThatJoinedAConfirmedEtcdConfirmItWithoutTheFirstOne) {
+  config_.server_count = 1;
+  config_.redundancy = Redundancy::kNone;
+  Start();
+  for (int index = 0; index < 5; ++index) scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  for (const ServerId id : {0, 5}) GetServer(id).Kill();
+  scenario_->RestoreEtcd(scenario_->BackUpEtcd());  // Restarts the services.
+  GetServer(5).ReplaceDrive({});
+  GetServer(5).options().accepts_data_loss = true;
+  GetServer(5).Start();
+  scenario_->RunFor(1min);
+  EXPECT_GT(GetWatermark(5), file_->id());
 }
 
 TEST_F(EarlyEmptyDiskTest, AMajorityDeletesNoNewerFile) {
