@@ -7,11 +7,14 @@
 **Cause:** A write that overlaps a replacement (a write-back of whole pages) stored its bytes again, but only once. The first replacement hid the first attempt,
 so the comparison of a second one passed, and that hid the second attempt.
 
-**Fix:** The write repeats until no replacement overlaps an attempt. So that it ends, a mount that is notified of another host's write stores only its changes for 2 s.
+**Fix:** The write repeats until no replacement overlaps an attempt.
 
-**Cost:** In those 2 s, [stores of equal bytes](late-write-replaces-mapped-stores.md) can lose to a failed write.
-Pages with many small changes are still replaced, so a host that writes them back without pause can delay a slower host's overlapping write until its timeout.
+**Cost:** Pages with many small changes are replaced, so a host that writes them back without pause can delay a slower host's overlapping write until its timeout.
 
-**Still open,** from the code: a server merges a replacement's announcement into that of an append if 15 appends follow it within one attempt. The write then does not repeat a second time.
+**A second cause:** A server merged a replacement's announcement into that of an append if 15 appends followed, so the write did not repeat a second time.
+With the writer's mount paused between round trips, a second independent test lost 118 of 148 writes. Servers now merge only announcements of one kind.
 
-**Test:** `ReplacementTest.ConsecutiveReplacementsDoNotUndoAWrite`.
+**Still open:** A write does not repeat the bytes of a later, concurrent write of its own client, even if that one is killed before it sends them.
+It would have to wait for that write's outcome, which was not built.
+
+**Test:** `ReplacementTest.ConsecutiveReplacementsDoNotUndoAWrite` and `AppendsDoNotHideAReplacement`. `AWriteRepeatsTheBytesOfACancelledLaterWrite` expects the failure.

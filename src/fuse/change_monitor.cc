@@ -80,8 +80,6 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
     co_await CoverSizeChange(node);
   }
   if (!pages) co_return;
-  // The other host repeats its write for as long as rewrites overlap it.
-  if (pages->size != 0) node->SuspendRewrites();
   co_await node->pages.Discard(ConvertToFileRange(node->layout, server, *pages),
                                std::move(extend_timeout));
 }

@@ -99,11 +99,6 @@ Task<> FileNode::WriteBackStores(Extent extent) {
 }
 
 void FileNode::RecordWrite(std::uint64_t end_offset) {
-  ++write_count_;
-  RecordWriteBack(end_offset);
-}
-
-void FileNode::RecordWriteBack(std::uint64_t end_offset) {
   for (auto& [query_number, end] : written_ends_) end = std::max(end, end_offset);
   last_known_size = std::max(last_known_size, end_offset);
   last_write_time_ = link_.loop().Now();

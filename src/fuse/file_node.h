@@ -72,12 +72,6 @@ class FileNode {
   // The size less the holes that the servers have reported with it.
   std::uint64_t queried_data_size() const { return queried_data_size_; }
   void RecordWrite(std::uint64_t end_offset);
-  // The same for mapped pages, which do not count in write_count.
-  void RecordWriteBack(std::uint64_t end_offset);
-  std::uint64_t write_count() const { return write_count_; }
-  // Makes TryRewritePages give up for 2 s.
-  void SuspendRewrites() { rewrite_resume_time_ = link_.loop().Now() + 2s; }
-  bool AreRewritesSuspended() const { return link_.loop().Now() < rewrite_resume_time_; }
 
   // Another host has changed the size, which the queries so far may have missed.
   void RecordSizeNotice() { unwatched_query_count_ = query_count_; }
@@ -169,9 +163,7 @@ class FileNode {
   PageCopies page_copies;
   // From the first page copy until `read_write_count` is 0.
   MappingRegistry::Registration mapping_registration;
-  // Bounds the memory for their extents. Other write-backs of whole pages also hold it.
-  Semaphore fragmented_write_back_mutex;
-  int small_rewrite_count = 0;  // See TryRewritePages.
+  Semaphore fragmented_write_back_mutex;  // Bounds the memory for their extents.
   // The kernel does not suspend the write-back of a backing inode for a truncate. So while a
   // truncate holds a copy of the token, the mutex orders the two.
   const std::shared_ptr<const void> truncate_token = std::make_shared<char>();
@@ -200,8 +192,6 @@ class FileNode {
   std::uint64_t queried_size_ = 0;
   std::uint64_t queried_data_size_ = 0;
   TimePoint query_start_time_ = TimePoint::min();  // Of `queried_size_`.
-  std::uint64_t write_count_ = 0;
-  TimePoint rewrite_resume_time_ = TimePoint::min();
   TimePoint last_write_time_ = TimePoint::min();
   std::int64_t last_write_unix_time_ns_ = 0;
   Semaphore attribute_mutex_;

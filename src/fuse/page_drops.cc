@@ -94,8 +94,6 @@ bool RunPageDrop(FileId file, const std::function<bool()>& discard) {
   return result;
 }
 
-bool MayBeDroppingPages(FileId file) { return file_drops[file % kTableSize].active_count != 0; }
-
 bool ReplyUnlessPagesDropped(pid_t thread_id, const std::function<void()>& reply) {
   const std::uint64_t earlier_count = GetAcknowledgedCount(thread_id);
   return ReplyUnless([&] { return begun_count != earlier_count; }, thread_id, reply);

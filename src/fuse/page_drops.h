@@ -23,8 +23,6 @@ class PageDrop {
 
 // Runs `discard`, which drops such pages of `file`, and returns its result. It blocks.
 bool RunPageDrop(FileId file, const std::function<bool()>& discard);
-// Whether a RunPageDrop of `file` may be in progress.
-bool MayBeDroppingPages(FileId file);
 
 // Calls `reply` and returns true, unless a PageDrop has existed since the latest
 // AcknowledgePageDrops of `thread_id`.

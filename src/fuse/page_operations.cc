@@ -1,7 +1,5 @@
 #include "fuse/page_operations.h"
 
-#include "base/scope_exit.h"
-#include "base/task_group.h"
 #include "fuse/mount.h"
 #include "fuse/page_drops.h"
 #include "protocol/size_watch_messages.h"
@@ -12,11 +10,6 @@ namespace {
 // How long a write waits for a read of its pages. It doubles with each attempt of that read, so
 // that writes cannot starve it.
 constexpr Duration kFirstReadTimeout = kNoticeTimeout / 4;
-constexpr Duration kRewriteTimeout = 2s;
-constexpr Duration kRewritePollInterval = 5ms;
-// A file's rewrites run one at a time, with a commit each, so the queue of small ones is bounded.
-constexpr std::size_t kMinLargeRewriteSize = 256 * kKiB;
-constexpr int kMaxSmallRewriteCount = 16;
 constexpr int kMaxLoweringFailureCount = 2;
 
 // The descriptors of so many changes would take more space than the pages.
@@ -48,56 +41,21 @@ void RecordPageCopies(Shard& shard, const std::shared_ptr<FileNode>& node, std::
 }
 
 // Writes the pages whole, if their unchanged bytes undo no other write. Returns false otherwise.
-Task<Result<bool>> TryReplacePages(FileNode& node, const WriteCall& call, SessionId session) {
+Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall& call,
+                                   SessionId session) {
   const std::optional<ByteVector> copies = node.page_copies.GetBytes(call.GetKernelExtent());
   // The homes report the old buffered writes of other connections only.
   if (!copies || !node.write_behind.is_idle()) co_return false;
-  // The writes of the same engine do not give way to it. Concurrent write-backs have other pages.
-  const auto check_no_writes = [&node, write_count = node.write_count()] {
-    const bool is_written =
-        node.kernel_size.has_active_write() || node.write_count() != write_count;
-    return is_written ? Status(ESTALE, "this mount writes to the file") : Status();
+  // The writes of the same engine do not give way to it.
+  const auto check_no_writes = [&node, start_time = shard.loop().Now()] {
+    return node.IsBeingWritten(start_time) ? Status(ESTALE, "this mount writes to the file")
+                                           : Status();
   };
   Task<Status> replacement =
       node.appender.Replace(call.kernel_offset, *copies, call.data, {session}, check_no_writes);
   const Status status = co_await replacement;
   if (status.code() == ETIMEDOUT) co_return status;
   co_return status.ok();
-}
-
-// The program may also have stored the bytes that equal their copies. Without a new version, those
-// lose to an earlier write or truncate that has failed and still takes effect. So this writes the
-// pages whole. It gives up, and returns false, once another change may be waiting for them.
-Task<bool> TryRewritePages(Shard& shard, FileNode& node, const WriteCall& call, SessionId session) {
-  EventLoop& loop = shard.loop();
-  TimePoint deadline = TimePoint::max();
-  const auto may_continue = [&] {
-    return loop.Now() < deadline && !node.AreRewritesSuspended() && node.watch.notice_count == 0 &&
-           !MayBeDroppingPages(node.id) && !node.kernel_size.has_active_write() &&
-           node.truncate_token.use_count() == 1;
-  };
-  const bool is_small = call.data.size() < kMinLargeRewriteSize;
-  if (!may_continue() || (is_small && node.small_rewrite_count == kMaxSmallRewriteCount))
-    co_return false;
-  if (is_small) ++node.small_rewrite_count;
-  const ScopeExit leave_queue([&] {
-    if (is_small) --node.small_rewrite_count;
-  });
-  const auto replace_pages = [&]() -> Task<Result<bool>> {
-    const Semaphore::Permit permit = co_await node.fragmented_write_back_mutex.Acquire();
-    deadline = loop.Now() + kRewriteTimeout;
-    co_return co_await TryReplacePages(node, call, session);
-  };
-  RunningTask<Result<bool>> replacement(loop, replace_pages());
-  while (may_continue()) {
-    const bool is_done = co_await replacement.WaitUntil(loop.Now() + kRewritePollInterval);
-    if (!is_done) continue;
-    const Result<bool> is_replaced = replacement.TakeResult();
-    co_return is_replaced.ok() && *is_replaced;
-  }
-  // Otherwise the timeouts of the queued requests would add up.
-  if (loop.Now() >= deadline) node.SuspendRewrites();
-  co_return false;
 }
 
 // Leaves out the bytes that a truncate has removed, since they would extend the file again.
@@ -115,11 +73,9 @@ Task<Status> WriteChanges(Shard& shard, FileNode& node, WriteCall& call,
                                 extent.offset);
   }
   std::vector<WriteExtent> changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
-  std::uint64_t end_offset = 0;
-  if (!changes.empty()) {
-    end_offset = changes.back().offset + changes.back().data.size();
-    co_await node.write_behind.Drain();
-  }
+  if (changes.empty()) co_return Status();
+  const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();
+  co_await node.write_behind.Drain();
   const SessionId session = node.lock_holders.FindEarliestWriterSession(shard.link().session());
   Semaphore::Permit permit;
   if (IsFragmented(changes, call.data)) {
@@ -127,21 +83,16 @@ Task<Status> WriteChanges(Shard& shard, FileNode& node, WriteCall& call,
     // The holder of the append lock may be waiting for these pages.
     transfer.deadline = TimePoint::min();
     permit = co_await node.fragmented_write_back_mutex.Acquire();
-    SF_CO_ASSIGN_OR_RETURN(const bool is_replaced, co_await TryReplacePages(node, call, session));
+    SF_CO_ASSIGN_OR_RETURN(const bool is_replaced,
+                           co_await TryReplacePages(shard, node, call, session));
     transfer.deadline = TimePoint::max();
     if (!is_replaced) changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
-  } else if ((changes.empty() ? 0 : changes[0].data.size()) < call.data.size()) {
-    const bool is_rewritten = co_await TryRewritePages(shard, node, call, session);
-    if (is_rewritten) {
-      changes.clear();
-      end_offset = call.GetKernelExtent().end();
-    }
   }
   if (!changes.empty()) {
     SF_CO_RETURN_IF_ERROR(
         co_await shard.link().WriteBackUnderLocks(session, node.file, std::move(changes)));
   }
-  if (end_offset != 0) node.RecordWriteBack(end_offset);
+  node.RecordWrite(end_offset);
   co_return Status();
 }
 

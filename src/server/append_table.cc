@@ -14,15 +14,17 @@ void AppendTable::RecordAppend(FileId file, AppendAnnouncement append) {
     return entry.append.extent.size == 0;
   };
   if (append.extent.size == 0) std::erase_if(announcements, is_mode_change);
-  if (announcements.size() == kMaxAnnouncementCount) {
-    const auto first = std::ranges::find_if_not(announcements, is_mode_change);
-    const AppendAnnouncement& oldest = first->append;
-    AppendAnnouncement& merged =
-        std::find_if_not(first + 1, announcements.end(), is_mode_change)->append;
-    merged.extent = GetSpanningExtent(oldest.extent, merged.extent);
-    if (merged.client_id != oldest.client_id) merged.client_id = 0;
-    merged.is_replacement &= oldest.is_replacement;
-    announcements.erase(first);
+  // Merges the oldest two of one kind, since writers treat replacements and appends differently.
+  for (std::size_t index = 1; announcements.size() == kMaxAnnouncementCount; ++index) {
+    if (is_mode_change(announcements[index])) continue;
+    AppendAnnouncement& merged = announcements[index].append;
+    const auto oldest = std::ranges::find_if(announcements, [&](const Announcement& entry) {
+      return !is_mode_change(entry) && entry.append.is_replacement == merged.is_replacement;
+    });
+    if (&oldest->append == &merged) continue;
+    merged.extent = GetSpanningExtent(oldest->append.extent, merged.extent);
+    if (merged.client_id != oldest->append.client_id) merged.client_id = 0;
+    announcements.erase(oldest);
   }
   announcements.push_back({append, clock_.Now()});
   if (eviction_queue_.size() > kMaxFileCount) {

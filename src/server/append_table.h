@@ -15,7 +15,7 @@ class AppendTable {
   explicit AppendTable(const Clock& clock) : clock_(clock), history_start_time_(clock.Now()) {}
 
   void RecordAppend(FileId file, AppendAnnouncement append);
-  // The first entry may stand for several: it spans their ranges and has the age of the latest.
+  // An entry may stand for several of its kind: it spans them and has the age of the latest.
   AppendHistory ListAppends(FileId file) const;
 
  private:

@@ -1,5 +1,8 @@
+#include "client/write_order.h"
 #include "client/write_versions.h"
+#include "server/append_table.h"
 #include "simulation/scenario.h"
+#include "support/test_helpers.h"
 
 namespace stripeflow::simulation {
 namespace {
@@ -175,6 +178,34 @@ TEST_F(ReplacementTest, ConsecutiveReplacementsDoNotUndoAWrite) {
     SF_EXPECT_OK(scenario_.Wait(replacements));
     ASSERT_TRUE(ReadRecord() == expected) << "round=" << round;
   }
+}
+
+TEST_F(ReplacementTest, AppendsDoNotHideAReplacement) {
+  constexpr FileId kFile = 1;
+  constexpr Extent kPage{0, 4096};
+  AppendTable table(scenario_.client(0).loop());
+  table.RecordAppend(kFile, {.extent = kPage, .is_replacement = true});
+  table.RecordAppend(kFile, {});  // A change of mode.
+  for (std::uint64_t index = 0; index < 40; ++index)
+    table.RecordAppend(kFile, {.extent = {kPage.end() + index, 1}});
+  const auto entries = table.ListAppends(kFile).entries;
+  ASSERT_EQ(entries.size(), 16);
+  EXPECT_TRUE(entries[0].append.is_replacement);
+  EXPECT_EQ(entries[0].append.extent, kPage);
+  EXPECT_EQ(entries[1].append.extent.size, 0);
+  EXPECT_EQ(entries[2].append.extent, (Extent{kPage.end(), 27}));
+}
+
+// A known bug: see journal/bugs/write-back-undoes-acknowledged-write.md.
+TEST_F(ReplacementTest, AWriteRepeatsTheBytesOfACancelledLaterWrite) {
+  constexpr FileId kFile = 1;
+  client::WriteOrder order(scenario_.client(0).loop());
+  const std::vector<WriteExtent> extents = {{0, record_}};
+  client::WriteOrder::Entry write(order, kFile, extents, {kRecordSize});
+  { const client::WriteOrder::Entry cancelled_write(order, kFile, extents, {kRecordSize}); }
+  order.RecordAppends(kFile,
+                      {.entries = {{.append = {.extent = {0, 4096}, .is_replacement = true}}}});
+  test::ExpectKnownFailure(write.ListAppendedParts().empty(), /*failure=*/true, /*success=*/false);
 }
 
 }  // namespace
