@@ -68,7 +68,7 @@ Task<Status> Membership::StartUsingDisk() {
 
 Task<Status> Membership::FinishRepair() {
   SF_CO_RETURN_IF_ERROR(co_await SendHeartbeat(/*is_recovered=*/true));
-  if (snapshots_ != nullptr && is_disk_stale_) snapshots_->NoteRepairEnd();
+  if (snapshots_ != nullptr && is_disk_stale_) snapshots_->NoteRepairEnd(view_.revision);
   co_return Status();
 }
 

@@ -51,7 +51,8 @@ Task<> SnapshotKeeper::WaitUntilSaved(Revision revision) {
   while (true) {
     const auto reply = co_await meta_.Call(request, meta_.loop().Now() + kCallTimeout);
     if (reply.ok()) co_return;
-    spdlog::warn("server {}: waiting to serve: {}", options_.server_id, reply.status().message());
+    spdlog::warn("server {}: waiting for its peers: {}", options_.server_id,
+                 reply.status().message());
     co_await SleepFor(meta_.loop(), kRetryDelay);
   }
 }

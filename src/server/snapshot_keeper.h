@@ -20,9 +20,9 @@ class SnapshotKeeper {
   void NoteView(const ClusterView& view);
   // Returns once a restore would find the view of `revision`, with this server or without it.
   Task<> WaitUntilSaved(Revision revision);
-  // Call it when etcd has recorded the end of the repair of a stale disk. Until that is saved, a
-  // restore would count the disk as lost.
-  void NoteRepairEnd() { repair_end_saver_.Spawn(SaveSnapshot()); }
+  // Call it with the `revision` of a view in which the repair of a stale disk has ended. Until the
+  // peers have saved that too, a restore without this server would count the disk as lost.
+  void NoteRepairEnd(Revision revision) { repair_end_saver_.Spawn(WaitUntilSaved(revision)); }
   bool has_unsaved_repair_end() const { return repair_end_saver_.size() != 0; }
   Revision saved_revision() const { return saved_revision_; }
 

@@ -322,10 +322,10 @@ class StorageServer::Implementation {
                                                        : ServerState::kFailedOver;
     }
     if (health_->GetHealth() == Health::kDiskHung) return ServerState::kDiskHung;
-    if (phase == RedundancyPhase::kRebuilding) return ServerState::kRebuilding;
-    const bool is_caught_up = phase == RedundancyPhase::kHealthy &&
-                              !data_path_->size_watches().HasUnknownWatches() &&
-                              !snapshots_->has_unsaved_repair_end();
+    if (phase == RedundancyPhase::kRebuilding || snapshots_->has_unsaved_repair_end())
+      return ServerState::kRebuilding;
+    const bool is_caught_up =
+        phase == RedundancyPhase::kHealthy && !data_path_->size_watches().HasUnknownWatches();
     return is_caught_up ? ServerState::kHealthy : ServerState::kCatchingUp;
   }
 
