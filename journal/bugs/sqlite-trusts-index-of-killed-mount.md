@@ -20,3 +20,4 @@ The service marks an unconfirmed conflict with `session` 0. An older mount takes
 **Cost:** Such a conflict takes up to 2 s to report, or 2 s more if the renewal falls between two requests. With a dead or paused holder the call waits for up to 12 s.
 
 **Test:** `LockTest.ASharedLockOfAKilledMountIsNoConflict` and `SessionTest.OnlyARenewalConfirmsASharedLockToAnOwnerWithoutLocks`.
+`SessionTest.ADelayedRenewalDoesNotConfirmTheLockOfAStoppedHolder` expects the open failure.

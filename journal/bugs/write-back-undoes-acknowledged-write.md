@@ -14,7 +14,16 @@ so the comparison of a second one passed, and that hid the second attempt.
 **A second cause:** A server merged a replacement's announcement into that of an append if 15 appends followed, so the write did not repeat a second time.
 With the writer's mount paused between round trips, a second independent test lost 118 of 148 writes. Servers now merge only announcements of one kind.
 
-**Still open:** A write does not repeat the bytes of a later, concurrent write of its own client, even if that one is killed before it sends them.
-It would have to wait for that write's outcome, which was not built.
+**A third cause:** A write did not repeat the bytes of a later, concurrent write of its own client, even if that one had been killed before it sent them.
+It now omits them only if the later write has succeeded, with its own repetitions, or is in progress.
 
-**Test:** `ReplacementTest.ConsecutiveReplacementsDoNotUndoAWrite` and `AppendsDoNotHideAReplacement`. `AWriteRepeatsTheBytesOfACancelledLaterWrite` expects the failure.
+**Still open:** A later write that is in progress when the earlier one decides what to repeat can still fail, and then the bytes are those of neither.
+
+| Other option | Why it was not built |
+|---|---|
+| Wait for the later write's outcome | That write repeats only after all its homes have answered, so a paused server that the earlier write does not use would block it. |
+| Repeat the bytes anyway, and let the later write repeat too | Readers would see two successful writes of one client in reverse order. |
+| Repeat with the later write's bytes | A cancelled write's bytes would get a new version, and could replace a write that started after the cancellation. |
+
+**Test:** `ReplacementTest.ConsecutiveReplacementsDoNotUndoAWrite`, `AppendsDoNotHideAReplacement` and `AWriteRepeatsTheBytesOfACancelledLaterWrite`.
+`AWriteDoesNotRelyOnALaterWriteThatCanStillFail` expects the open failure, and `ASlowWriteFinishesDuringContinuousReplacements` the timeout.

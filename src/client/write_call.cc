@@ -111,6 +111,8 @@ class WriteCall {
     co_return order_.ListAppendedParts();
   }
 
+  void MarkSucceeded() { order_.MarkSucceeded(); }
+
   bool MayOverlapReplacement() const {
     return order_.has_seen_replacement() || order_.may_have_missed_appends();
   }
@@ -240,7 +242,11 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
   WriteCall write(call, extents, access);
   if (versions != nullptr) write.UseVersions(*versions);
   SF_CO_RETURN_IF_ERROR(co_await write.Run());
-  if (versions != nullptr) co_return co_await write.CheckNotReplaced(*versions);
+  if (versions != nullptr) {
+    SF_CO_RETURN_IF_ERROR(co_await write.CheckNotReplaced(*versions));
+    write.MarkSucceeded();
+    co_return Status();
+  }
   SF_CO_ASSIGN_OR_RETURN(auto appended_parts, co_await write.FindAppendedParts());
   while (!appended_parts.empty()) {
     const std::vector<WriteExtent> parts = std::exchange(appended_parts, {});
@@ -251,6 +257,7 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
     if (!rewrite.MayOverlapReplacement()) break;
     SF_CO_ASSIGN_OR_RETURN(appended_parts, co_await rewrite.FindAppendedParts());
   }
+  write.MarkSucceeded();
   co_return Status();
 }
 

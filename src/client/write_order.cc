@@ -33,12 +33,19 @@ WriteOrder::Entry::Entry(WriteOrder& order, FileId file, std::span<const WriteEx
   SetStartTime(order.loop_.Now());
   writes_.max_span_size =
       std::max(writes_.max_span_size, GetEnd(extents.back()) - extents.front().offset);
-  if (is_append) return;  // It replaces no earlier write.
+}
+
+void WriteOrder::Entry::AddExtentsTo(std::map<std::uint64_t, std::uint64_t>& ends_by_offset) const {
+  if (is_append_) return;  // It replaces no earlier write.
+  for (const WriteExtent& extent : extents_) {
+    std::uint64_t& end = ends_by_offset[extent.offset];
+    end = std::max(end, GetEnd(extent));
+  }
+}
+
+void WriteOrder::Entry::MarkSucceeded() {
   FindOverlappedWrite([&](Entry& earlier) {
-    for (const WriteExtent& extent : extents) {
-      std::uint64_t& end = earlier.later_ends_by_offset_[extent.offset];
-      end = std::max(end, GetEnd(extent));
-    }
+    AddExtentsTo(earlier.later_ends_by_offset_);
     return false;
   });
 }
@@ -78,13 +85,19 @@ std::vector<WriteExtent> WriteOrder::Entry::ListAppendedParts() const {
   std::vector<WriteExtent> parts;
   const Extent span = GetSpanningExtent(appended_span_, replaced_span_);
   if (span.size == 0) return parts;
-  auto later = later_ends_by_offset_.begin();
+  auto later_ends_by_offset = later_ends_by_offset_;
+  for (const auto& [start_offset, other] : writes_.entries_by_offset) {
+    if (start_offset >= GetEnd(extents_.back())) break;
+    if (other->sequence_ > sequence_ && DoExtentsOverlap(other->extents_, extents_))
+      other->AddExtentsTo(later_ends_by_offset);
+  }
+  auto later = later_ends_by_offset.begin();
   std::uint64_t offset = span.offset;
   for (const WriteExtent& extent : extents_) {
     const std::uint64_t end = std::min(GetEnd(extent), span.end());
     for (offset = std::max(offset, extent.offset); offset < end;) {
       const std::uint64_t part_end =
-          later == later_ends_by_offset_.end() ? end : std::min(end, later->first);
+          later == later_ends_by_offset.end() ? end : std::min(end, later->first);
       if (offset < part_end) {
         parts.push_back({offset, extent.data.subspan(offset - extent.offset, part_end - offset)});
         offset = part_end;

@@ -40,8 +40,10 @@ class WriteOrder {
     void MarkAllAppended() { appended_span_ = {0, kMaxFileSize}; }
     // For a buffered write to which the replacements so far have given way.
     void IgnoreReplacements() { replaced_span_ = {}; }
-    // Returns the parts of this write that appends may have replaced, less those
-    // that this client has written again since.
+    // Call it once the write needs no repetition. Earlier writes then never repeat its bytes.
+    void MarkSucceeded();
+    // Returns the parts of this write that appends may have replaced, less those of this client's
+    // later writes that have succeeded or are in progress.
     std::vector<WriteExtent> ListAppendedParts() const;
 
    private:
@@ -51,6 +53,7 @@ class WriteOrder {
     template <typename Predicate>
     Entry* FindOverlappedWrite(Predicate is_match) const;
     Entry* FindPredecessor(std::uint32_t stripe_index) const;
+    void AddExtentsTo(std::map<std::uint64_t, std::uint64_t>& ends_by_offset) const;
 
     WriteOrder& order_;
     FileId file_;
@@ -65,7 +68,7 @@ class WriteOrder {
     bool may_have_missed_appends_ = false;
     Extent appended_span_;
     Extent replaced_span_;  // See AppendAnnouncement::is_replacement.
-    std::map<std::uint64_t, std::uint64_t> later_ends_by_offset_;  // Of later, overlapping writes.
+    std::map<std::uint64_t, std::uint64_t> later_ends_by_offset_;  // Of later, successful writes.
   };
 
   explicit WriteOrder(EventLoop& loop);

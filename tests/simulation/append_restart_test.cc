@@ -151,14 +151,13 @@ TEST_F(AppendRestartTest, WithoutAppendsTheWriteIsNotRepeated) {
   EXPECT_EQ(ReadRecord(), record_);
 }
 
-using ReplacementTest = RestartFixture;
-
-// Each replacement keeps the bytes that it has read, like the write-back of a mapped page.
-TEST_F(ReplacementTest, ConsecutiveReplacementsDoNotUndoAWrite) {
-  const auto replace_repeatedly = [&]() -> Task<Status> {
+class ReplacementTest : public RestartFixture {
+ protected:
+  // Each replacement keeps the bytes that it has read, like the write-back of a mapped page.
+  Task<Status> ReplaceBytes(std::size_t size, int replacement_count = 1) {
     const EngineFilePtr file = OpenFile();
-    ByteVector bytes(kRecordSize);
-    for (int index = 0; index < 6; ++index) {
+    ByteVector bytes(size);
+    for (int index = 0; index < replacement_count; ++index) {
       auto read = second_engine_.Read(file, {{0, bytes}}, GetDeadline());
       SF_CO_RETURN_IF_ERROR(co_await read);
       auto replacement = second_engine_.TryAppend(
@@ -166,13 +165,22 @@ TEST_F(ReplacementTest, ConsecutiveReplacementsDoNotUndoAWrite) {
       SF_CO_RETURN_IF_ERROR(co_await replacement);
     }
     co_return Status();
-  };
+  }
+
+  std::shared_ptr<std::optional<Status>> StartWrite(std::size_t size, Duration timeout) {
+    const ByteView data = ByteView(written_data_).first(size);
+    const TimePoint deadline = scenario_.simulator.Now() + timeout;
+    return scenario_.Start(scenario_.client(0).engine().Write(OpenFile(), {{0, data}}, deadline));
+  }
+};
+
+TEST_F(ReplacementTest, ConsecutiveReplacementsDoNotUndoAWrite) {
   RunOnSecondClient(second_engine_.Write(OpenFile(), {{0, record_}}, GetDeadline()));
   for (int round = 1; round <= 100; ++round) {
     // Each bandwidth gives the attempts of the write another timing.
     scenario_.fabric().SetBandwidth(scenario_.clients()[0]->host(), round * 50 * kKiB);
     const ByteVector expected(kRecordSize, static_cast<std::byte>(round));
-    const auto replacements = scenario_.Start(replace_repeatedly(), 1);
+    const auto replacements = scenario_.Start(ReplaceBytes(kRecordSize, 6), 1);
     SF_EXPECT_OK(scenario_.Run(
         scenario_.client(0).engine().Write(OpenFile(), {{0, expected}}, GetDeadline())));
     SF_EXPECT_OK(scenario_.Wait(replacements));
@@ -196,16 +204,40 @@ TEST_F(ReplacementTest, AppendsDoNotHideAReplacement) {
   EXPECT_EQ(entries[2].append.extent, (Extent{kPage.end(), 27}));
 }
 
-// A known bug: see journal/bugs/write-back-undoes-acknowledged-write.md.
 TEST_F(ReplacementTest, AWriteRepeatsTheBytesOfACancelledLaterWrite) {
+  SF_EXPECT_OK(scenario_.Wait(StartWrite(kRecordSize, kLongTimeout)));  // Opens the connection.
+  RunOnSecondClient(second_engine_.Write(OpenFile(), {{0, record_}}, GetDeadline()));
+  // The write takes its version before the replacement, and sends its data after it.
+  scenario_.fabric().HoldBytes(scenario_.GetHome(file_, 0).host(), scenario_.clients()[0]->host());
+  const auto write = StartWrite(kRecordSize, kLongTimeout);
+  scenario_.RunFor(10ms);
+  ASSERT_EQ(scenario_.Wait(StartWrite(kRecordSize, 50ms)).code(), ETIMEDOUT);
+  RunOnSecondClient(ReplaceBytes(kRecordSize));
+  scenario_.fabric().HealAll();
+  SF_EXPECT_OK(scenario_.Wait(write));
+  EXPECT_EQ(ReadRecord(), ByteVector(kRecordSize, written_data_[0]));
+}
+
+// Two known bugs: see journal/bugs/write-back-undoes-acknowledged-write.md.
+TEST_F(ReplacementTest, AWriteDoesNotRelyOnALaterWriteThatCanStillFail) {
   constexpr FileId kFile = 1;
   client::WriteOrder order(scenario_.client(0).loop());
   const std::vector<WriteExtent> extents = {{0, record_}};
   client::WriteOrder::Entry write(order, kFile, extents, {kRecordSize});
-  { const client::WriteOrder::Entry cancelled_write(order, kFile, extents, {kRecordSize}); }
+  client::WriteOrder::Entry later_write(order, kFile, extents, {kRecordSize});
   order.RecordAppends(kFile,
                       {.entries = {{.append = {.extent = {0, 4096}, .is_replacement = true}}}});
   test::ExpectKnownFailure(write.ListAppendedParts().empty(), /*failure=*/true, /*success=*/false);
+}
+
+TEST_F(ReplacementTest, ASlowWriteFinishesDuringContinuousReplacements) {
+  scenario_.fabric().SetBandwidth(scenario_.clients()[0]->host(), 20 * kKiB);
+  SF_EXPECT_OK(scenario_.Wait(StartWrite(kStripeSize, 1s)));
+  const auto replacements = scenario_.Start(ReplaceBytes(kStripeSize, 1'000'000), 1);
+  const Status status = scenario_.Wait(StartWrite(kStripeSize, 2s));
+  EXPECT_FALSE(replacements->has_value());
+  scenario_.clients()[1]->Kill();
+  test::ExpectKnownFailure(status.code(), /*failure=*/ETIMEDOUT, /*success=*/0);
 }
 
 }  // namespace

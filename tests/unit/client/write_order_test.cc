@@ -79,7 +79,8 @@ TEST_F(WriteOrderTest, AWriteRepeatsExactlyTheAppendedBytesThatNoLaterWriteHasRe
   const WriteOrder::Entry entry(order_, kFile, extents, {100});
   for (const std::uint64_t offset : {0, 130, 135, 300}) {
     const std::vector<WriteExtent> later_extents = {{offset, ByteView(data).first(10)}};
-    const WriteOrder::Entry later_entry(order_, kFile, later_extents, {10});
+    WriteOrder::Entry later_entry(order_, kFile, later_extents, {10});
+    later_entry.MarkSucceeded();
   }
   order_.RecordAppends(kFile, {.entries = {{.append = {.extent = {110, 200}}}}});
 

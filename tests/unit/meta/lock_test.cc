@@ -1,8 +1,10 @@
 #include <random>
 
+#include "base/task_group.h"
 #include "meta/lock_list.h"
 #include "meta/session_manager.h"
 #include "meta_client/meta_session.h"
+#include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -142,6 +144,24 @@ TEST_F(SessionTest, OnlyARenewalConfirmsASharedLockToAnOwnerWithoutLocks) {
   ASSERT_EQ(SetLock(other_, kUnlock), 0);
   ASSERT_TRUE(find_conflict());
   while (const auto conflict = find_conflict()) ASSERT_EQ(conflict->session, 0);
+}
+
+// A known bug: see journal/bugs/sqlite-trusts-index-of-killed-mount.md.
+TEST_F(SessionTest, ADelayedRenewalDoesNotConfirmTheLockOfAStoppedHolder) {
+  ASSERT_EQ(SetLock(holder_, kShared), 0);
+  simulator_.fabric().HoldBytes("holder", "meta0");
+  simulator_.RunFor(2 * kHeartbeatInterval + 100ms);  // The holder sends one renewal.
+  holder_client_->process.Pause();
+  RunningTask<Result<std::optional<FileLock>>> call(
+      other_client_->process.loop(), other_.TestLock(kFile, kExclusive, GetDeadline()));
+  const auto wait_for_reply = [&](Duration timeout) -> Task<bool> {
+    co_return co_await call.WaitUntil(simulator_.Now() + timeout);
+  };
+  ASSERT_FALSE(RunTask(wait_for_reply(100ms)));
+  simulator_.fabric().ReleaseBytes("holder", "meta0");
+  ASSERT_TRUE(RunTask(wait_for_reply(kLeaseExpiryTime)));
+  const std::optional<FileLock> conflict = test::GetValue(call.TakeResult());
+  test::ExpectKnownFailure(conflict && conflict->session != 0, /*failure=*/true, /*success=*/false);
 }
 
 TEST_F(SessionTest, SessionOutlastsAnOutageOfTheStore) {
