@@ -14,5 +14,7 @@ The repair ends only after that. Other passes are unchanged, and the home pulls 
 
 **Open.** A home cannot move a fragment to another delegate, or choose one for a fragment that has none. So the rebuild of a delegate that stays away waits until the home has room.
 From reading the code, so does a repair if the delegate is full too, or if an empty disk has no room for the data without a delegate.
+A later independent test found that the repair also waits for room if the excess is in a striped file of small unaligned writes. The server stays `rebuilding`.
+The probable cause is that a pass does not know the delegate of a member outside its window, so `RestoreAtDelegates` skips it. No fix was tried.
 
 **Tests.** `OversizedShardTest`. `KnownOversizedShardIssueTest.RebuildOfAnAbsentDelegateEnds` is an expected failure.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/scope_exit.h"
 #include "redundancy/fragment_window.h"
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
@@ -274,6 +275,17 @@ Task<Result<ByteVector>> FragmentRecovery::RepeatTrim(FileId file, const Fragmen
 Task<Status> FragmentRecovery::StoreData(FileId file, const FragmentEntry& entry, SharedBytes data,
                                          IoPriority priority) {
   SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, entry));
+  // An earlier incarnation may be an acting owner, which accepts more data than this disk holds.
+  // That data can stay at its delegate, but the repair of a checksum error needs room here.
+  const bool is_limited_pull =
+      entry.state == FragmentState::kRemote && entry.fragment.version < context_.GetFirstVersion();
+  const std::uint64_t pull_size = is_limited_pull ? data.view.size() : 0;
+  if (pull_size != 0 && pending_pull_bytes_ + pull_size > GetSpareBytes(context_.store)) {
+    co_return MakeError(ENOSPC, "the disk is full: no room for size={} from delegate={}", pull_size,
+                        entry.delegate);
+  }
+  pending_pull_bytes_ += pull_size;
+  const ScopeExit end_pull([&] { pending_pull_bytes_ -= pull_size; });
   const Record record = PutFragment{file, {entry.fragment}};
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, data, priority));
   ForgetUnrecoverable(file, entry.fragment.GetKey());

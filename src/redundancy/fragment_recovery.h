@@ -73,6 +73,7 @@ class FragmentRecovery {
   Semaphore foreground_permits_;
   Semaphore background_permits_;
   Semaphore pull_permits_;
+  std::uint64_t pending_pull_bytes_ = 0;  // Of uncommitted pulls that GetSpareBytes limits.
   std::map<FileId, std::set<FragmentKey>> unrecoverable_;
   BlockedRecoveries blocked_{context_};
 };

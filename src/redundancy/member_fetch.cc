@@ -59,6 +59,12 @@ Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId
   return CallForData(peers, server, request, fragment, options.timeout);
 }
 
+Task<Status> VerifyCopyOnDisk(PeerTable& peers, FileId file, const FragmentEntry& entry) {
+  // Without `allows_recovery`, an idle server uses its cache. A delegate never recovers a copy.
+  const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
+  co_return GetStatus(co_await FetchFragment(peers, entry.delegate, file, entry.fragment, options));
+}
+
 Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, FileId file,
                                              const Fragment& fragment, FetchOptions options) {
   const ReconstructRequest request{file, fragment.GetKey(),
@@ -73,11 +79,12 @@ FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options)
 }
 
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
-                                        const ParityGroup& group) {
+                                        const ParityGroup& group, IoPriority priority) {
   Result<ByteVector> derived = co_await DeriveParity(context, file, group);
   if (derived.ok()) co_return ShareBytes(std::move(*derived));
   ByteVector parity(group.GetSize());
-  const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
+  const FetchOptions options{
+      .priority = priority, .allows_recovery = true, .timeout = kDataCallTimeout};
   const FragmentFetcher fetch = MakeFetcher(context.peers, file, options);
   SF_CO_RETURN_IF_ERROR(
       co_await XorMembers(context.loop, group.members, kMemberFetchConcurrency, fetch, parity));

@@ -23,6 +23,9 @@ struct FetchOptions {
 Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId file,
                                        const Fragment& fragment, FetchOptions options);
 
+// Verifies the copy of the kRemote `entry` on its delegate's disk, bypassing the read cache.
+Task<Status> VerifyCopyOnDisk(PeerTable& peers, FileId file, const FragmentEntry& entry);
+
 // Returns the verified data of `fragment`, which `holder` reconstructs from its parity.
 Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, FileId file,
                                              const Fragment& fragment, FetchOptions options);
@@ -31,9 +34,11 @@ Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, 
 FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options);
 
 // Returns the XOR of the members of `group`. Homes recover the members that they lack. If this
-// server holds a group with those members and a few more, only the latter are read.
+// server holds a group with those members and a few more, only the latter are read. With
+// `priority` kBackground, it fails with ENOSPC if a home has no room for a recovered member.
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
-                                        const ParityGroup& group);
+                                        const ParityGroup& group,
+                                        IoPriority priority = IoPriority::kBackground);
 
 // Returns the bytes of `extents` from the `data` of `fragment`.
 Result<ByteVector> CopyExtents(const Fragment& fragment, ByteView data,

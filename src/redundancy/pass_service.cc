@@ -102,12 +102,6 @@ Status PassService::AdmitFragment(FileId file, const FragmentKey& key) {
 
 // An original is freed only after its trimmed copy has parity, so copies leave half of the store's
 // reserve to that.
-std::uint64_t PassService::GetSpareBytes() const {
-  const StoreStatistics space = context_.store.GetStatistics();
-  const std::uint64_t free_bytes = space.available_bytes + space.reserve_bytes;
-  return free_bytes - std::min(free_bytes, GetBackgroundReserve(space.capacity_bytes) / 2);
-}
-
 Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
   const FileId file = request.token.file;
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilCaughtUp(file));
@@ -195,7 +189,7 @@ Window PassService::MakeWindow(const PassToken& token, LocalWindow local, Versio
           .version_floor = version_floor,
           .is_repairing = context_.is_repairing || context_.HasAbsentDisk() ||
                           context_.HasLostRecordsOf(token.file),
-          .spare_bytes = GetSpareBytes(),
+          .spare_bytes = GetSpareBytes(context_.store),
           .is_full = space.available_bytes < kMinFreeFraction * space.capacity_bytes,
           .next_offset = local.next_offset,
           .absence_version = GetAbsenceVersion(token.absence_id),
@@ -257,7 +251,8 @@ Task<Result<TrimReply>> PassService::HandleTrim(TrimRequest request) {
 Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
                                                      const TrimOrder& order) {
   const Semaphore::Permit permit = co_await trim_permits_.Acquire();
-  if (GetSpareBytes() == 0) co_return MakeError(ENOSPC, "no room for a copy and its parity");
+  if (GetSpareBytes(context_.store) == 0)
+    co_return MakeError(ENOSPC, "no room for a copy and its parity");
   SF_CO_ASSIGN_OR_RETURN(const auto original,
                          co_await context_.store.GetFragment(token.file, order.key));
   if (!original) co_return MakeError(ENOENT, "no fragment to trim at offset={}", order.key.offset);

@@ -59,7 +59,6 @@ class PassService {
   Task<Status> MarkAbsentGroups(const PassToken& token, LocalWindow& window);
   Version GetAbsenceVersion(std::uint64_t absence_id);
   Window MakeWindow(const PassToken& token, LocalWindow local, Version version_floor);
-  std::uint64_t GetSpareBytes() const;
   Task<Result<Fragment>> StoreTrimmedCopy(const PassToken& token, const TrimOrder& order);
 
   RedundancyContext& context_;

@@ -41,6 +41,22 @@ Task<Result<FileIdPage>> ListStoredFiles(Store& store, FileId start, std::size_t
   co_return page;
 }
 
+// Runs `scrub` for each index below `record_count`. A repair frees the damaged record only when it
+// commits, so those that fail with ENOSPC are repeated one at a time.
+template <typename Scrub>
+Task<Status> ScrubRecords(std::size_t record_count, const Scrub& scrub) {
+  std::vector<std::size_t> deferred_indexes;
+  const auto scrub_or_defer = [&](std::size_t index) -> Task<Status> {
+    const Status status = co_await scrub(index);
+    if (status.code() != ENOSPC) co_return status;
+    deferred_indexes.push_back(index);
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(record_count, kConcurrentReadCount, scrub_or_defer));
+  for (const std::size_t index : deferred_indexes) SF_CO_RETURN_IF_ERROR(co_await scrub(index));
+  co_return Status();
+}
+
 }  // namespace
 
 Scrubber::Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
@@ -133,7 +149,7 @@ Task<Status> Scrubber::ScrubFragments(ScrubReply& reply, Scope scope) {
     if (scope == Scope::kStoredData && !is_stored) co_return Status();
     co_return co_await ScrubFragment(cursor.file, fragments[index], reply.counts);
   };
-  SF_CO_RETURN_IF_ERROR(co_await TryForEach(fragments.size(), kConcurrentReadCount, scrub));
+  SF_CO_RETURN_IF_ERROR(co_await ScrubRecords(fragments.size(), scrub));
   if (fragments.size() < limit) {
     cursor.group = 0;
   } else {
@@ -150,7 +166,7 @@ Task<Status> Scrubber::ScrubGroups(ScrubReply& reply) {
   const auto scrub = [&](std::size_t index) {
     return ScrubGroup(cursor.file, groups[index], reply.counts);
   };
-  SF_CO_RETURN_IF_ERROR(co_await TryForEach(groups.size(), kConcurrentReadCount, scrub));
+  SF_CO_RETURN_IF_ERROR(co_await ScrubRecords(groups.size(), scrub));
   if (groups.size() < limit || groups.back().group.id == std::numeric_limits<GroupId>::max()) {
     cursor = ScrubCursor{cursor.file + 1};
   } else {
@@ -175,7 +191,20 @@ Task<Status> Scrubber::RepairCopy(FileId file, const FragmentEntry& entry) {
   co_return Status();
 }
 
-// A delegate's copy is verified by its home, which pulls it back, or by its acting owner.
+Task<Status> Scrubber::ScrubCopy(FileId file, const FragmentEntry& entry, ScrubCounts& counts) {
+  Status status = co_await VerifyCopyOnDisk(context_.peers, file, entry);
+  if (status.code() == EIO) {
+    status = co_await RepairCopy(file, entry);
+    if (status.ok()) ++counts.repaired_count;
+  }
+  // The fragment was freed or moved after the listing, or the delegate's repair has not ended.
+  if (IsLossError(status)) co_return Status(kRetryError, status.message());
+  if (status.ok()) counts.verified_bytes += entry.fragment.GetSize();
+  co_return status;
+}
+
+// A delegate's copy is verified by its home, which pulls it back if it has room, or by its acting
+// owner.
 Task<Status> Scrubber::ScrubFragment(FileId file, const StoredFragment& stored,
                                      ScrubCounts& counts) {
   const FragmentEntry& entry = stored.entry;
@@ -200,16 +229,19 @@ Task<Status> Scrubber::ScrubFragment(FileId file, const StoredFragment& stored,
   }
   bool has_damaged_copy = false;
   if (context_.IsActing() && entry.state == FragmentState::kRemote) {
-    const Result<ByteVector> copy =
-        co_await FetchFragment(context_.peers, entry.delegate, file, entry.fragment, {});
-    if (copy.ok()) note_intact_data();
-    if (!IsLossError(copy.status())) co_return copy.status();
-    has_damaged_copy = copy.status().code() == EIO;
+    const Status status = co_await VerifyCopyOnDisk(context_.peers, file, entry);
+    if (status.ok()) note_intact_data();
+    if (!IsLossError(status)) co_return status;
+    has_damaged_copy = status.code() == EIO;
   }
   const Result<SharedBytes> data = co_await recovery_.Recover(file, entry, IoPriority::kBackground);
   if (IsLossError(data.status())) {
     if (data.status().code() == EIO) ++counts.unrecoverable_count;
     co_return Status();
+  }
+  if (data.status().code() == ENOSPC && entry.state == FragmentState::kRemote &&
+      !context_.peers.view().IsActing(entry.delegate)) {
+    co_return co_await ScrubCopy(file, entry, counts);
   }
   SF_CO_RETURN_IF_ERROR(data);
   counts.verified_bytes += data->view.size();
@@ -229,6 +261,9 @@ Task<Status> Scrubber::ScrubGroup(FileId file, const StoredGroup& stored, ScrubC
   if (parity.ok() || parity.status().code() == ENOENT) co_return Status();
   if (parity.status().code() != EIO) co_return parity.status();
   parity = co_await ComputeParity(context_, file, group);
+  if (parity.status().code() == ENOSPC) {
+    parity = co_await ComputeParity(context_, file, group, IoPriority::kForeground);
+  }
   // The reconciler replaces a group that lacks a member, and the member's home reports any loss.
   if (IsLossError(parity.status())) co_return Status();
   if (!parity.ok() && parity.status().code() != ESTALE) {

@@ -30,6 +30,8 @@ class Scrubber {
   // Saves a lookup. After a failure the record is looked up again, since it may have changed.
   Task<bool> VerifyListedData(DataAddress address, ScrubCounts& counts);
   Task<Status> ScrubFragment(FileId file, const StoredFragment& stored, ScrubCounts& counts);
+  // Verifies and repairs the copy of a kRemote `entry` that this home has no room for.
+  Task<Status> ScrubCopy(FileId file, const FragmentEntry& entry, ScrubCounts& counts);
   Task<Status> RepairCopy(FileId file, const FragmentEntry& entry);
   Task<Status> ScrubGroup(FileId file, const StoredGroup& stored, ScrubCounts& counts);
 

@@ -18,6 +18,12 @@ Task<Status> CheckNotDeleted(Store& store, FileId file) {
 
 }  // namespace
 
+std::uint64_t GetSpareBytes(const Store& store) {
+  const StoreStatistics space = store.GetStatistics();
+  const std::uint64_t free_bytes = space.available_bytes + space.reserve_bytes;
+  return free_bytes - std::min(free_bytes, GetBackgroundReserve(space.capacity_bytes) / 2);
+}
+
 Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data,
                           IoPriority priority) {
   const auto* file_update = std::get_if<UpdateFile>(&record);

@@ -7,6 +7,9 @@
 // Awaitable forms of store operations.
 namespace stripeflow {
 
+// The free space of `store` beyond the half of its reserve that only repairs and parity may use.
+std::uint64_t GetSpareBytes(const Store& store);
+
 // These append before their first suspension, so a check just before the co_await still holds.
 Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data = {},
                           IoPriority priority = IoPriority::kBackground);

@@ -374,8 +374,7 @@ Task<Status> WindowPass::RestoreAtDelegates() {
 
 Task<Status> WindowPass::RestoreAtDelegate(KnownFragment& known) {
   const FragmentEntry& entry = known.entry;
-  Status status = GetStatus(
-      co_await FetchFragment(context_.peers, entry.delegate, token_.file, entry.fragment, {}));
+  Status status = co_await VerifyCopyOnDisk(context_.peers, token_.file, entry);
   if (IsLossError(status)) {
     const StoreCopyRequest request{token_.file, entry.fragment};
     status = GetStatus(co_await context_.peers.Call(entry.delegate, request, kDataCallTimeout));

@@ -54,6 +54,53 @@ class OversizedShardTest : public FailoverTest {
     return fragment_count;
   }
 
+  // Damages each fragment of `home_` on its disk or, if `is_copy`, at its delegates.
+  void CorruptFragments(bool is_copy) {
+    std::size_t fragment_count = 0;
+    for (const FileRecords& records : ListAllRecords(*scenario_)) {
+      if ((records.server != home_->id()) != is_copy) continue;
+      for (const StoredFragment& stored : records.fragments) {
+        if (stored.entry.fragment.home == home_->id() &&
+            stored.entry.state == FragmentState::kStored) {
+          ++fragment_count;
+          scenario_->FlipBit(GetServer(records.server), stored.address);
+        }
+      }
+    }
+    EXPECT_GT(fragment_count, 0);
+  }
+
+  // Returns the number of checksum errors during the scrub.
+  std::uint64_t RunScrub() {
+    const auto count_errors = [&] {
+      std::uint64_t error_count = 0;
+      for (const auto& server : scenario_->servers())
+        error_count += server->GetStatus().disk.checksum_error_count;
+      return error_count;
+    };
+    const std::uint64_t initial_count = count_errors();
+    SF_EXPECT_OK(scenario_->Run(scenario_->Scrub(scenario_->simulator.Now() + kLongTimeout)));
+    return count_errors() - initial_count;
+  }
+
+  void ExpectScrubToRepairAllErrors() {
+    EXPECT_GT(RunScrub(), 0);
+    EXPECT_EQ(RunScrub(), 0);
+  }
+
+  void StartAndFillHome() {
+    home_->Start();
+    scenario_->RunFor(1min);
+    ExpectFilesProtected();
+  }
+
+  void ExpectFilesToSurviveEachDiskLoss() {
+    for (const auto& server : scenario_->servers()) {
+      scenario_->RepairDisk(*server, {});
+      ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+    }
+  }
+
   ServerNode* home_ = nullptr;
   TrackedFile* narrow_file_ = nullptr;
   std::uint64_t narrow_size_ = 0;
@@ -63,10 +110,7 @@ TEST_F(OversizedShardTest, SurvivesTheLossOfEachDiskInTurn) {
   OverfillShard(kNeverRebuilds);
   home_->Start();
   ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
-  for (const auto& server : scenario_->servers()) {
-    scenario_->RepairDisk(*server, {});
-    ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
-  }
+  ASSERT_NO_FATAL_FAILURE(ExpectFilesToSurviveEachDiskLoss());
   for (const auto& server : scenario_->servers()) {
     server->Kill();
     WaitForFailover(server->id());
@@ -104,6 +148,41 @@ TEST_F(OversizedShardTest, DataMovesHomeOnceItHasRoom) {
   scenario_->RunFor(2min);
   EXPECT_EQ(CountRemoteFragments(), 0);
   ExpectFilesProtected();
+}
+
+TEST_F(OversizedShardTest, ScrubRepairsTheDataOfTheFullHome) {
+  OverfillShard(kNeverRebuilds);
+  ASSERT_NO_FATAL_FAILURE(StartAndFillHome());
+  CorruptFragments(/*is_copy=*/false);
+  ExpectScrubToRepairAllErrors();
+  ExpectFilesToSurviveEachDiskLoss();
+}
+
+TEST_F(OversizedShardTest, ScrubRepairsCachedCopiesAtDelegates) {
+  config_.store.read_cache_size = 16 * kMiB;
+  OverfillShard(kNeverRebuilds);
+  ASSERT_NO_FATAL_FAILURE(StartAndFillHome());
+  CorruptFragments(/*is_copy=*/true);
+  ExpectScrubToRepairAllErrors();
+}
+
+TEST_F(OversizedShardTest, RepairReplacesCorruptCopiesThatAreCached) {
+  config_.store.read_cache_size = 16 * kMiB;
+  OverfillShard(kNeverRebuilds);
+  ASSERT_NO_FATAL_FAILURE(StartAndFillHome());
+  CorruptFragments(/*is_copy=*/true);
+  scenario_->RepairDisk(*home_, {});
+  EXPECT_EQ(RunScrub(), 0);
+  ExpectFilesToSurviveEachDiskLoss();
+}
+
+TEST_F(OversizedShardTest, ScrubRepairsParityAfterAReturnFromARebuildOnAnEmptyDisk) {
+  OverfillShard(/*rebuild_delay=*/10s);
+  WaitForRebuild(home_->id());
+  scenario_->RepairDisk(*home_, {});
+  scenario_->RunFor(30s);
+  scenario_->FlipBitOfEachRecord(GetSpareServer(0));
+  ExpectScrubToRepairAllErrors();
 }
 
 using KnownOversizedShardIssueTest = OversizedShardTest;

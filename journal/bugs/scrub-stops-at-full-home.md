@@ -1,0 +1,15 @@
+# A scrub stopped at the first fragment that a full home could not pull back
+
+**Found by** an independent model-run test of the core.
+
+**Symptom.** After [a shard had outgrown its disk](returned-shard-exceeds-its-disk.md), every scrub ended with "the disk is full" and repaired 0 of 6 checksum errors. The next disk loss gave `EIO`.
+
+**Cause.** A home verified a delegate's copy only by pulling it back, and the `ENOSPC` of that ended the scrub. The pulls had also used the whole reserve, so no repair had room.
+
+**Fix.** The scrub verifies and repairs such a copy at its delegate. Pulls of data from earlier incarnations, such as acting owners, leave half of the reserve. (A limit on all pulls failed `ExhaustedReserveTest`.) Repairs that lack room are repeated one at a time, and a parity repair reads members that their home cannot store.
+
+**Cost.** Up to 1/64 of a full disk more stays at delegates. A scrub reads such a copy twice. No format changes.
+
+**Limit.** From reading the code: restored data, recent handoffs and new parity can still use the whole reserve. A scrub that then finds a checksum error on that disk fails with `ENOSPC`.
+
+**Tests.** `OversizedShardTest.ScrubRepairs*`.
