@@ -198,8 +198,8 @@ Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesReque
   query.Start();
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await task);
   std::ignore = co_await query;
-  // The kernel drops no page if another host has restored the previous size meanwhile.
-  if (node->last_known_size > size) {
+  // The kernel drops no page if another host restores the previous size before the reply.
+  if (node->pages.may_be_cached()) {
     const Promise<Status> discard = shard.RunDetached(DiscardTruncatedPages(node, size));
     std::ignore = co_await discard.WaitUntil(shard.loop().Now() + kTruncateDiscardTimeout);
   }
