@@ -37,3 +37,13 @@ The ranges of the write rate do not overlap. Those of the read rate do.
 | Write, MiB/s | 3,615; 3,734; 3,830 | 3,343; 3,173; 3,208 | 0.86 |
 | Read, MiB/s | 7,904; 8,082; 8,168 | 8,032; 7,902; 7,879 | 0.98 |
 | CPU seconds of the whole run | 154; 152; 152 | 166; 166; 161 | 1.09 |
+
+## With repeated writes and revoked credits
+
+| | `fe29efb` | `f5705f2` | Ratio of the medians |
+|---|---|---|--:|
+| Write, MiB/s | 3,609; 3,341; 3,216 | 3,028; 3,214; 2,867 | 0.91 |
+| Read, MiB/s | 7,616; 6,863; 6,874 | 7,448; 7,707; 6,929 | 1.08 |
+| CPU seconds of the whole run | 150; 156; 166 | 167; 163; 184 | 1.07 |
+
+The ranges of the read rate overlap, so it shows no gain.
