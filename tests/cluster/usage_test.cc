@@ -121,6 +121,7 @@ TEST(UsageTest, AnOpenFileGivesAnErrorAfterAChangeOfKeys) {
   const std::string address = GetValue(SplitAddress(meta_address)).host + ":1025";
   cluster.Stop(Server(0));
   cluster.Start(Server(0), {"--listen", address});
+  cluster.Up();
   const Client client = cluster.Connect({.timeout = 1min});
   const File file = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
   cluster.Down();
