@@ -13,3 +13,5 @@
 **Limit.** From reading the code: restored data, recent handoffs and new parity can still use the whole reserve. A scrub that then finds a checksum error on that disk fails with `ENOSPC`.
 
 **Tests.** `OversizedShardTest.ScrubRepairs*`.
+
+Another independent model-run test showed the open case on real processes, in 3 of 3 runs on 904aa23.
