@@ -122,3 +122,11 @@ A sixth independent model-run review read the edits to the random runs, and repl
 | fb33789, `AcceptLostDisks` | The old test was right for the old product. The edit follows a documented cost: a restore now waits for both of two domains. As strict on data, since it does not set `has_lost_data`. It would miss a needless wait for one empty disk of such a domain; 4 real servers had none. |
 | 95db5df, the same with `starts_without_domains` | The test was wrong, since such a cluster can have two domains for a while. **Slightly weaker:** the condition is the plan's, so it would also end a wrong wait with three or four domains. It should count the domains of the restored view. 6 real servers in 3 domains, one of them emptied, needed no option. |
 | de1cf76, `accepts_data_loss` at each opening | The test was wrong: the server waited for its operator, as documented. As strict: the condition is the same, and only holds after a loss beyond the redundancy. A real operator must also restart the process. |
+
+A seventh independent model-run review read the last edits. Those of 2734f76 and dc375de are as strict as before, or stricter.
+
+| Edit | Verdict |
+|---|---|
+| b6f56c0, `ServerThatReceivesNoLargePacketsFailsOver` | **Weaker.** It is an expected failure since its fix was undone, and no longer checks the failover or the file. |
+| 4779984, `AnOpenFileGivesAnErrorAfterAChangeOfKeys` | It still requires `EACCES`, but the client's timeout is 1 min instead of 20 s. |
+| f2305ba, the same test | As strict, but its setup now avoids an open case: if the server's address has changed too, the call waits for its timeout. |
