@@ -24,7 +24,7 @@ Only the last two were built.
 | `TCP_RTO_MAX_MS` alone | Needs Linux 6.15, and does not help when the peer has lost the connection. The sockets use it too. |
 | Move the requests to a standby connection | Saves one handshake, but streams and credits belong to a connection. |
 | **Overlapping attempts** (`net/connector.h`) | The first attempt runs for 60 s. A second starts after 4 s and is restarted every 4 s, or every 12 s once the peer's kernel has accepted it. The first `Challenge` wins. |
-| **Replace only on evidence** (`client/connection_watchdog.h`) | After 3 s without a received or acknowledged byte, a trial connection is opened. The old one is closed only if the trial ends and the old one is still silent 0.75 s later. |
+| **Replace only on evidence** (`client/connections/connection_watchdog.h`) | After 3 s without a received or acknowledged byte, a trial connection is opened. The old one is closed only if the trial ends and the old one is still silent 0.75 s later. |
 
 ## Measurements
 

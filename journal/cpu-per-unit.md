@@ -109,7 +109,7 @@ Three changes were kept on the evidence of a profile on a busy machine, and were
 
 | Change | Share of the samples before | After |
 |---|--:|--:|
-| A new fragment of a shared file needs no index lookup (`store/recent_keys.h`) | 5.4% of the servers | not measured |
+| A new fragment of a shared file needs no index lookup (`store/index/recent_keys.h`) | 5.4% of the servers | not measured |
 | XOR with AVX2 | 4.8% of the mounts | 1.4% |
 | Concurrent opens of a file share one size query | over 3% of the servers | not measured |
 

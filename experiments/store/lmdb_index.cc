@@ -6,7 +6,7 @@
 #include <lmdb.h>
 
 #include "base/bytes.h"
-#include "store/rocksdb_index.h"
+#include "store/index/rocksdb_index.h"
 
 namespace stripeflow {
 namespace {

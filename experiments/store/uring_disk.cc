@@ -9,7 +9,7 @@
 
 #include "net/epoll_loop.h"
 #include "simulator/sequential_disk.h"
-#include "store/file_disk.h"
+#include "store/io/file_disk.h"
 
 namespace stripeflow {
 namespace {

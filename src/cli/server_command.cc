@@ -13,9 +13,9 @@
 #include "net/threaded_tcp_network.h"
 #include "protocol/placement.h"
 #include "protocol/shard_map.h"
-#include "server/etcd_position_keeper.h"
-#include "server/registration.h"
-#include "server/snapshot_file.h"
+#include "server/membership/etcd_position_keeper.h"
+#include "server/membership/registration.h"
+#include "server/membership/snapshot_file.h"
 #include "server/storage_server.h"
 #include "store/data_directory.h"
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "client/mode_change.h"
-#include "client/server_request.h"
+#include "client/connections/server_request.h"
+#include "client/write/mode_change.h"
 
 namespace stripeflow::client {
 namespace {

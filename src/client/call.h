@@ -5,15 +5,15 @@
 #include <string>
 
 #include "base/task_group.h"
+#include "client/cache/read_stream.h"
+#include "client/connections/latency_estimate.h"
+#include "client/connections/server_pool.h"
 #include "client/engine.h"
-#include "client/latency_estimate.h"
-#include "client/notice_waiter.h"
-#include "client/read_stream.h"
-#include "client/server_pool.h"
-#include "client/staging.h"
-#include "client/write_batcher.h"
-#include "client/write_confirmer.h"
-#include "client/write_order.h"
+#include "client/size/notice_waiter.h"
+#include "client/write/staging.h"
+#include "client/write/write_batcher.h"
+#include "client/write/write_confirmer.h"
+#include "client/write/write_order.h"
 #include "protocol/placement.h"
 
 namespace stripeflow::client {
@@ -31,7 +31,7 @@ struct KnownSize {
   std::uint64_t size = 0;
 };
 
-// See client/append_versions.h.
+// See client/write/append_versions.h.
 struct RecordedAppend {
   Incarnation incarnation = 0;
   TimePoint request_time;
@@ -48,7 +48,7 @@ struct EngineFile {
   // By home. Each truncate up to this version is in `known_size`, or will never commit.
   std::map<ServerId, Version> resolved_truncate_versions;
   std::map<ServerId, RecordedAppend> recorded_appends;  // By home.
-  // Optional, and shared between threads. See client/mode_change.h.
+  // Optional, and shared between threads. See client/write/mode_change.h.
   std::shared_ptr<std::atomic<TimePoint>> mode_change_time;
   TimePoint progress_time = TimePoint::min();  // When a call last finished one of several slices.
 };

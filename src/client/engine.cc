@@ -2,15 +2,15 @@
 
 #include <set>
 
-#include "client/append_call.h"
+#include "client/cache/read_ahead.h"
+#include "client/connections/server_request.h"
 #include "client/file_queries.h"
-#include "client/file_size.h"
-#include "client/mode_change.h"
-#include "client/read_ahead.h"
-#include "client/read_call.h"
-#include "client/server_request.h"
-#include "client/size_watcher.h"
-#include "client/write_call.h"
+#include "client/read/read_call.h"
+#include "client/size/file_size.h"
+#include "client/size/size_watcher.h"
+#include "client/write/append_call.h"
+#include "client/write/mode_change.h"
+#include "client/write/write_call.h"
 #include "protocol/buffered_write_messages.h"
 
 namespace stripeflow {

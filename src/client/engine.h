@@ -168,7 +168,7 @@ class ClientEngine {
                         std::uint32_t uid = 0);
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
   // Await it after setting the mode in `info`. It waits for all homes if that mode has bits that a
-  // write clears. See client/mode_change.h.
+  // write clears. See client/write/mode_change.h.
   Task<Status> AnnounceMode(FileInfo info, TimePoint deadline);
   // Returns the first offset in the range that matches. Nullopt if there is none, or if the range
   // starts at or past the end of the file.

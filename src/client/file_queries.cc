@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "client/file_size.h"
-#include "client/server_request.h"
+#include "client/connections/server_request.h"
+#include "client/size/file_size.h"
 #include "protocol/query_messages.h"
 
 namespace stripeflow::client {

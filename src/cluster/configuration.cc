@@ -8,7 +8,7 @@
 #include "net/credentials.h"
 #include "net/socket_address.h"
 #include "server/server_options.h"
-#include "store/segment_table.h"
+#include "store/space/segment_table.h"
 
 namespace stripeflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cluster/migration_steps.h"
 #include "config/units.h"
-#include "meta/placement.h"
+#include "meta/namespace/placement.h"
 #include "meta_client/draining.h"
 #include "protocol/file_list_cursor.h"
 #include "protocol/meta_restore_messages.h"

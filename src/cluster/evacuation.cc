@@ -78,7 +78,7 @@ SpaceDemand EstimateDemand(const ClusterView& view, const ServerSnapshot& draine
   return demand;
 }
 
-Status CheckRoom(const ClusterSnapshot& snapshot, const SpaceDemand& demand) {
+Status CheckFreeSpace(const ClusterSnapshot& snapshot, const SpaceDemand& demand) {
   double pending_size = 0;  // Of other evacuations and rebuilds.
   for (const ServerSnapshot& server : snapshot.servers) {
     if (!server.status.ok()) continue;
@@ -99,7 +99,7 @@ Status CheckRoom(const ClusterSnapshot& snapshot, const SpaceDemand& demand) {
 
 Status CheckOtherDomainsHaveDisks(const ClusterSnapshot& snapshot, ServerId drained) {
   for (const ServerSnapshot& server : snapshot.servers) {
-    if (LacksDisk(server.info) && !snapshot.view.AreLostTogether(server.info.id, drained)) {
+    if (LacksDisk(server.info) && !snapshot.view.ShareFailureDomain(server.info.id, drained)) {
       return MakeUnhealthyServerError(server);
     }
   }
@@ -120,7 +120,7 @@ Status CheckCluster(const ClusterSnapshot& snapshot, const ServerSnapshot& drain
   }
   SF_RETURN_IF_ERROR(CheckOtherDomainsHaveDisks(snapshot, id));
   if (drained.info.shard.is_rebuilt || !drained.status.ok()) return {};
-  return CheckRoom(snapshot, EstimateDemand(snapshot.view, drained, files, data_sizes));
+  return CheckFreeSpace(snapshot, EstimateDemand(snapshot.view, drained, files, data_sizes));
 }
 
 Status ScrubServers(ClusterMonitor& monitor, const std::vector<ServerInfo>& servers,

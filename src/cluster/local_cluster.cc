@@ -108,7 +108,7 @@ class Launcher {
       if (!first_server) {
         first_server = name.index;
         first_path = path;
-      } else if (!view_.AreLostTogether(*first_server, name.index)) {
+      } else if (!view_.ShareFailureDomain(*first_server, name.index)) {
         return MakeError(ENOMEDIUM,
                          "the data directories {} and {} are missing or empty; mount the disks, "
                          "or give their data up with --accept-data-loss",

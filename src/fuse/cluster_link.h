@@ -5,8 +5,8 @@
 #include "api/helper_threads.h"
 #include "base/async.h"
 #include "client/engine.h"
+#include "fuse/access/permissions.h"
 #include "fuse/mount_options.h"
-#include "fuse/permissions.h"
 #include "meta_client/meta_session.h"
 
 namespace stripeflow::mount {

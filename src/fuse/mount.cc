@@ -6,10 +6,10 @@
 #include <array>
 #include <filesystem>
 
-#include "fuse/handshake.h"
-#include "fuse/hidden_directory.h"
-#include "fuse/operation_table.h"
-#include "fuse/request_rejecter.h"
+#include "fuse/connection/handshake.h"
+#include "fuse/connection/hidden_directory.h"
+#include "fuse/connection/request_rejecter.h"
+#include "fuse/operations/operation_table.h"
 
 namespace stripeflow::mount {
 namespace {

@@ -4,19 +4,19 @@
 #include <memory>
 #include <vector>
 
-#include "fuse/abort_process.h"
-#include "fuse/backing_connection.h"
-#include "fuse/directory_permissions.h"
-#include "fuse/kernel_directories.h"
-#include "fuse/leased_block_table.h"
-#include "fuse/load_recorder.h"
-#include "fuse/mapping_registry.h"
+#include "fuse/access/directory_permissions.h"
+#include "fuse/access/quota_table.h"
+#include "fuse/connection/abort_process.h"
+#include "fuse/connection/backing_connection.h"
+#include "fuse/connection/request_reader.h"
+#include "fuse/data/leased_block_table.h"
+#include "fuse/io_uring/ring_detector.h"
+#include "fuse/jobs/load_recorder.h"
 #include "fuse/mount_options.h"
-#include "fuse/namespace_hints.h"
-#include "fuse/quota_table.h"
-#include "fuse/request_reader.h"
-#include "fuse/retry_table.h"
-#include "fuse/ring_detector.h"
+#include "fuse/names/kernel_directories.h"
+#include "fuse/names/namespace_hints.h"
+#include "fuse/names/retry_table.h"
+#include "fuse/pages/mapping_registry.h"
 #include "fuse/shard.h"
 
 namespace stripeflow::mount {

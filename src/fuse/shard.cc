@@ -4,11 +4,11 @@
 
 #include "base/scope_exit.h"
 #include "base/task_group.h"
-#include "fuse/handshake.h"
-#include "fuse/job_operations.h"
-#include "fuse/load_reporter.h"
+#include "fuse/connection/handshake.h"
+#include "fuse/jobs/load_reporter.h"
 #include "fuse/mount.h"
-#include "fuse/orphan_operations.h"
+#include "fuse/operations/job_operations.h"
+#include "fuse/operations/orphan_operations.h"
 #include "mount_protocol/system_call.h"
 #include "net/tcp_network.h"
 

@@ -5,9 +5,9 @@
 #include <tuple>
 
 #include "base/thread_pool.h"
-#include "fuse/change_monitor.h"
-#include "fuse/file_table.h"
-#include "fuse/request.h"
+#include "fuse/connection/request.h"
+#include "fuse/inodes/file_table.h"
+#include "fuse/pages/change_monitor.h"
 #include "fuse/space_monitor.h"
 #include "net/epoll_loop.h"
 

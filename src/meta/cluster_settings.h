@@ -1,7 +1,7 @@
 #pragma once
 
+#include "meta/key_value/operation.h"
 #include "meta/meta_service.h"
-#include "meta/operation.h"
 
 namespace stripeflow::meta {
 

@@ -3,7 +3,7 @@
 #include "protocol/obsolete_messages.h"
 
 // How a home learns whether a fragment is in a parity group. See
-// redundancy/unconfirmed_fragments.h.
+// redundancy/unconfirmed_writes/unconfirmed_fragments.h.
 namespace stripeflow {
 
 // From a writer to a home, without a reply: holders have acknowledged groups with `fragments`.

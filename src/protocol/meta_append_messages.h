@@ -7,7 +7,7 @@
 #include "protocol/meta_types.h"
 
 // A server's restart loses its append announcements. These versions then tell a buffered write
-// whether an append may have replaced it. See client/append_versions.h.
+// whether an append may have replaced it. See client/write/append_versions.h.
 namespace stripeflow {
 
 struct HomeVersion {

@@ -160,7 +160,7 @@ struct ClusterView {
   // Retired servers do not count.
   std::size_t CountDomains() const;
   // Whether parity covers the loss of both disks at once, in the files that span several domains.
-  bool AreLostTogether(ServerId first, ServerId second) const {
+  bool ShareFailureDomain(ServerId first, ServerId second) const {
     return first == second || (are_domains_protected && GetDomain(first) == GetDomain(second));
   }
 };

@@ -5,7 +5,8 @@
 #include "net/frame.h"
 #include "protocol/fragment.h"
 
-// The call that frees wholly overwritten groups without a pass. See redundancy/obsolete_exchange.h.
+// The call that frees wholly overwritten groups without a pass. See
+// redundancy/reclamation/obsolete_exchange.h.
 namespace stripeflow {
 
 struct FileFragmentKey {

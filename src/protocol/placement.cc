@@ -105,7 +105,7 @@ bool IsWithinOneDomain(const ClusterView& view, const Layout& layout) {
 
 bool IsLossCovered(const ClusterView& view, const Layout& layout, ServerId first, ServerId second) {
   return first == second ||
-         (view.AreLostTogether(first, second) && !IsWithinOneDomain(view, layout));
+         (view.ShareFailureDomain(first, second) && !IsWithinOneDomain(view, layout));
 }
 
 bool IsLossCovered(const ClusterView& view, const Layout& layout,
@@ -121,7 +121,7 @@ bool IsLossCoveredInAllFiles(const ClusterView& view, ServerId first, ServerId s
     const ServerInfo* server = view.FindServer(id);
     return server != nullptr && server->has_single_domain_file;
   };
-  return view.AreLostTogether(first, second) &&
+  return view.ShareFailureDomain(first, second) &&
          !(has_single_domain_file(first) && has_single_domain_file(second));
 }
 

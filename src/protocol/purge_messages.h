@@ -2,7 +2,7 @@
 
 #include "protocol/peer_messages.h"
 
-// The calls that free what a truncate hides. See redundancy/truncate_purge.h.
+// The calls that free what a truncate hides. See redundancy/reclamation/truncate_purge.h.
 namespace stripeflow {
 
 // To the file's coordinator. It returns at once if that truncate was the last one purged.

@@ -27,7 +27,7 @@ bool CanFailOver(const ClusterView& view, ServerId shard) {
   bool has_survivor = false;
   for (const ServerInfo& server : view.servers) {
     if (server.id == shard) continue;
-    if (LacksDisk(server) && !view.AreLostTogether(server.id, shard)) return false;
+    if (LacksDisk(server) && !view.ShareFailureDomain(server.id, shard)) return false;
     has_survivor |= CanHostActingOwner(server);
   }
   return has_survivor;
@@ -66,8 +66,8 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard) {
   const bool has_given_up = info->IsActing() && info->unfit_revision != 0;
   const std::uint64_t salt = has_given_up ? MixBits(info->incarnation) : 0;
   const auto get_rank = [&](ServerId server) {
-    return std::tuple(has_given_up && view.AreLostTogether(server, info->shard.acting_owner),
-                      view.AreLostTogether(server, shard),
+    return std::tuple(has_given_up && view.ShareFailureDomain(server, info->shard.acting_owner),
+                      view.ShareFailureDomain(server, shard),
                       shard_counts[server] / (has_given_up ? kCoarseShardCount : 1),
                       MixBits((std::uint64_t{shard} << 32U | server) + salt));
   };

@@ -3,9 +3,9 @@
 #include <set>
 
 #include "protocol/peer_messages.h"
+#include "redundancy/catch_up/recent_ranges.h"
 #include "redundancy/layout_cache.h"
-#include "redundancy/peer_table.h"
-#include "redundancy/recent_ranges.h"
+#include "redundancy/peers/peer_table.h"
 #include "redundancy/redundancy_manager.h"
 #include "redundancy/throttle.h"
 

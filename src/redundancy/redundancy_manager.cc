@@ -1,30 +1,30 @@
 #include "redundancy/redundancy_manager.h"
 
 #include "protocol/placement.h"
-#include "redundancy/coordinator.h"
-#include "redundancy/damage_lister.h"
-#include "redundancy/failed_write_protector.h"
-#include "redundancy/fetch_service.h"
-#include "redundancy/full_disk_check.h"
-#include "redundancy/mark_replicator.h"
-#include "redundancy/mirror_service.h"
-#include "redundancy/pass_service.h"
-#include "redundancy/pass_worker.h"
-#include "redundancy/protection_check.h"
-#include "redundancy/read_protector.h"
-#include "redundancy/rebuild.h"
-#include "redundancy/regrouper.h"
-#include "redundancy/relay_service.h"
-#include "redundancy/relocation.h"
-#include "redundancy/replaced_segment_repair.h"
-#include "redundancy/reserve_keeper.h"
-#include "redundancy/scan_service.h"
-#include "redundancy/scrubber.h"
-#include "redundancy/shard_rebuild.h"
-#include "redundancy/shard_service.h"
-#include "redundancy/space_reporter.h"
-#include "redundancy/stable_position.h"
-#include "redundancy/truncate_purge.h"
+#include "redundancy/catch_up/protection_check.h"
+#include "redundancy/catch_up/scan_service.h"
+#include "redundancy/catch_up/stable_position.h"
+#include "redundancy/failover/fragment_relocation.h"
+#include "redundancy/failover/shard_rebuild.h"
+#include "redundancy/failover/shard_service.h"
+#include "redundancy/peers/relay_service.h"
+#include "redundancy/reclamation/truncate_purge.h"
+#include "redundancy/reconciler/coordinator.h"
+#include "redundancy/reconciler/pass_service.h"
+#include "redundancy/reconciler/pass_worker.h"
+#include "redundancy/repair/damage_lister.h"
+#include "redundancy/repair/disk_repair.h"
+#include "redundancy/repair/fetch_service.h"
+#include "redundancy/repair/regrouper.h"
+#include "redundancy/scrub/replaced_segment_repair.h"
+#include "redundancy/scrub/scrubber.h"
+#include "redundancy/space/full_disk_check.h"
+#include "redundancy/space/reserve_keeper.h"
+#include "redundancy/space/space_reporter.h"
+#include "redundancy/unconfirmed_writes/failed_write_protector.h"
+#include "redundancy/unconfirmed_writes/mark_replicator.h"
+#include "redundancy/unconfirmed_writes/mirror_service.h"
+#include "redundancy/unconfirmed_writes/read_protector.h"
 
 namespace stripeflow {
 
@@ -71,7 +71,7 @@ struct RedundancyManager::Components {
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   DamageLister damage_lister{context, catch_up, recovery};
-  Rebuild rebuild{context, catch_up, recovery, scrubber};
+  DiskRepair disk_repair{context, catch_up, recovery, scrubber};
   ReserveKeeper reserve{context};
   ShardService shard_service{context, reserve, [this](FileId file, const FragmentKey& key) {
                                context.recent_ranges.Note(file, key);

@@ -1,6 +1,6 @@
 #include "redundancy/store_access.h"
 
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 
 namespace stripeflow {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/acting_store.h"
+#include "server/membership/acting_store.h"
 
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 
 namespace stripeflow {
 namespace {

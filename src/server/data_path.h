@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "server/control_service.h"
-#include "server/membership.h"
-#include "server/read_service.h"
+#include "server/control/control_service.h"
+#include "server/flows/read_service.h"
+#include "server/flows/write_service.h"
+#include "server/membership/membership.h"
 #include "server/server_metrics.h"
-#include "server/write_service.h"
 
 namespace stripeflow {
 

@@ -2,14 +2,14 @@
 
 #include "net/service.h"
 #include "redundancy/redundancy_manager.h"
-#include "server/append_table.h"
-#include "server/change_table.h"
-#include "server/file_event_applier.h"
-#include "server/health_monitor.h"
-#include "server/lease.h"
-#include "server/seal_table.h"
-#include "server/size_watch_table.h"
-#include "server/version_authority.h"
+#include "server/control/append_table.h"
+#include "server/control/change_table.h"
+#include "server/control/seal_table.h"
+#include "server/control/size_watch_table.h"
+#include "server/control/version_authority.h"
+#include "server/events/file_event_applier.h"
+#include "server/health/health_monitor.h"
+#include "server/membership/lease.h"
 #include "store/store.h"
 
 namespace stripeflow {

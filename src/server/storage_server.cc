@@ -4,15 +4,15 @@
 
 #include "protocol/placement.h"
 #include "protocol/shard_map.h"
-#include "server/acting_owners.h"
 #include "server/data_path.h"
-#include "server/deletion_relay.h"
-#include "server/health_monitor.h"
-#include "server/peer_positions.h"
-#include "server/position_publisher.h"
-#include "server/registration.h"
-#include "server/return_delay.h"
-#include "server/snapshot_keeper.h"
+#include "server/events/deletion_relay.h"
+#include "server/health/health_monitor.h"
+#include "server/health/return_delay.h"
+#include "server/membership/acting_owners.h"
+#include "server/membership/peer_positions.h"
+#include "server/membership/position_publisher.h"
+#include "server/membership/registration.h"
+#include "server/membership/snapshot_keeper.h"
 
 namespace stripeflow {
 namespace {
@@ -196,7 +196,7 @@ class StorageServer::Implementation {
             .is_publishing = [this] { return publisher_ && publisher_->is_pending(); },
             .lacks_space_for_catch_up =
                 [this] { return data_path_ && data_path_->LacksSpaceForCatchUp(); },
-            .on_sample = [this] { GiveUpShardIfUnfit(); }};
+            .on_sample = [this] { ReleaseShardIfUnhealthy(); }};
   }
 
   void HandleView(const ClusterView& view) {
@@ -213,7 +213,7 @@ class StorageServer::Implementation {
     if (self != nullptr && self->shard.is_recalled) End(Status());
   }
 
-  void GiveUpShardIfUnfit() {
+  void ReleaseShardIfUnhealthy() {
     const ServerId id = options_.server_id;
     const ClusterView& view = membership_->view();
     if (host_ && !end_state_ && host_->is_partitioned()) {
@@ -235,7 +235,7 @@ class StorageServer::Implementation {
       return_delay_cause_ = health;
       End(MakeError(kShardMovedError, "a client that reaches the other servers cannot reach {}",
                     view.FindServer(id)->address));
-    } else if (health == Health::kCrawling && CanWriteWithout(view, id) &&
+    } else if (health == Health::kLatencyLimitExceeded && CanWriteWithout(view, id) &&
                !IsOtherServerRepairing(view, id)) {
       return_delay_cause_ = health;
       End(MakeError(kShardMovedError, "it is too slow for handoff to hide"));

@@ -12,10 +12,10 @@
 #include "base/durable_directory.h"
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
-#include "store/file_disk.h"
+#include "store/index/rocksdb_index.h"
+#include "store/io/file_disk.h"
+#include "store/log/superblock.h"
 #include "store/open_store.h"
-#include "store/rocksdb_index.h"
-#include "store/superblock.h"
 
 namespace stripeflow {
 namespace {

@@ -5,13 +5,13 @@
 #include <map>
 
 #include "base/run_on_executor.h"
-#include "store/layout_optimizer.h"
-#include "store/log_reader.h"
-#include "store/log_verifier.h"
+#include "store/log/log_reader.h"
+#include "store/log/log_verifier.h"
+#include "store/log/recovery.h"
+#include "store/log/replaced_segment_search.h"
 #include "store/open_store.h"
-#include "store/recovery.h"
-#include "store/replaced_segment_search.h"
-#include "store/space_manager.h"
+#include "store/space/layout_optimizer.h"
+#include "store/space/space_manager.h"
 
 namespace stripeflow {
 namespace {

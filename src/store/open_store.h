@@ -4,8 +4,8 @@
 
 #include "base/executor.h"
 #include "base/file_descriptor.h"
-#include "store/disk.h"
-#include "store/index.h"
+#include "store/index/index.h"
+#include "store/io/disk.h"
 #include "store/store.h"
 #include "store/store_options.h"
 

@@ -1,7 +1,7 @@
 #include <functional>
 
 #include "cluster_meta/etcd_fixture.h"
-#include "meta/batching_store.h"
+#include "meta/key_value/batching_store.h"
 #include "simulator/memory_store.h"
 
 namespace stripeflow::test {

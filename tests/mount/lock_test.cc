@@ -9,7 +9,7 @@
 #include <list>
 #include <thread>
 
-#include "fuse/inflated_size.h"
+#include "fuse/inodes/inflated_size.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 #include "mount/support/relayed_mount.h"

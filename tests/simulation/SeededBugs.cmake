@@ -19,39 +19,39 @@ function(stripeflow_add_seeded_bug name source original replacement)
                        PASS_REGULAR_EXPRESSION "seed [0-9]+ " FAIL_REGULAR_EXPRESSION "crash: ")
 endfunction()
 
-stripeflow_add_seeded_bug(ack_before_flush store/log_writer.cc
+stripeflow_add_seeded_bug(ack_before_flush store/log/log_writer.cc
   "device_.Flush(0s,"
   "device_.Flush(50ms, [](const Status&) {});
    [this](auto on_done) { loop_.Defer([on_done] { on_done(Status()); }); }(")
 
 # Most commits are a single write that carries its flush.
-stripeflow_add_seeded_bug(flush_before_write store/log_device.cc
+stripeflow_add_seeded_bug(flush_before_write store/io/log_device.cc
   "MakeChain(std::move(write), BeginFlush())"
   "MakeChain(DiskOperation{DiskFlush(), [](Status) {}}, std::move(write),
              DiskOperation{DiskWrite(), BeginFlush().on_done})")
 
-stripeflow_add_seeded_bug(new_version_on_retry client/write_slice.cc
+stripeflow_add_seeded_bug(new_version_on_retry client/write/write_slice.cc
   "if (grant) return;"
   "if (grant) { for (auto& f : fragments) f.member.fragment.version = new_grant.version; return; }")
 
-stripeflow_add_seeded_bug(size_mark_before_data client/write_call.cc
+stripeflow_add_seeded_bug(size_mark_before_data client/write/write_call.cc
   "TaskGroup steps(call_.loop());"
   "TaskGroup steps(call_.loop());
    if (writes_mark_) tasks_.Spawn(WriteSizeMark(call_, {mark_.home, MakeStamp(1, 0), mark_.end}));")
 
 stripeflow_add_seeded_bug(no_checksum base/crc32c.cc "return ~state;" "return 0;")
 
-stripeflow_add_seeded_bug(no_fence redundancy/peer_table.cc
+stripeflow_add_seeded_bug(no_fence redundancy/peers/peer_table.cc
   "fence == fences_.end()" "true")
 
-stripeflow_add_seeded_bug(read_lease_never_expires client/cached_file.cc
+stripeflow_add_seeded_bug(read_lease_never_expires client/cache/cached_file.cc
   "send_time + kReadLeaseTerm}" "TimePoint::max()}")
 
-stripeflow_add_seeded_bug(obsolete_without_parity redundancy/obsolete_exchange.cc
+stripeflow_add_seeded_bug(obsolete_without_parity redundancy/reclamation/obsolete_exchange.cc
   "reply->has_group[index] != 0" "true")
 
-stripeflow_add_seeded_bug(group_freed_with_live_member redundancy/obsolete_groups.cc
+stripeflow_add_seeded_bug(group_freed_with_live_member redundancy/reclamation/obsolete_groups.cc
   "group->obsolete_mask == group->GetFullMask()" "true")
 
-stripeflow_add_seeded_bug(collector_releases_with_live_member redundancy/obsolete_collector.cc
+stripeflow_add_seeded_bug(collector_releases_with_live_member redundancy/reclamation/obsolete_collector.cc
   "member.group.member_count" "1")

@@ -1,6 +1,6 @@
-#include "client/write_order.h"
-#include "client/write_versions.h"
-#include "server/append_table.h"
+#include "client/write/write_order.h"
+#include "client/write/write_versions.h"
+#include "server/control/append_table.h"
 #include "simulation/scenario.h"
 #include "support/test_helpers.h"
 

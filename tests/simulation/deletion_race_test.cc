@@ -2,7 +2,7 @@
 
 #include "protocol/peer_messages.h"
 #include "simulation/scenario.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 #include "support/test_helpers.h"
 
 // A file is unlinked while its home catches up. The home must not take what the other servers have

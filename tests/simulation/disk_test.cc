@@ -3,8 +3,8 @@
 #include "protocol/peer_messages.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
-#include "store/commit_record.h"
-#include "store/log_device.h"
+#include "store/io/log_device.h"
+#include "store/log/commit_record.h"
 
 namespace stripeflow::simulation {
 namespace {

@@ -2,7 +2,7 @@
 #include "simulation/cluster/space_usage.h"
 #include "simulation/random_run/random_run.h"
 #include "simulation/scenario.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 
 // Disks on which repairs have used up the reserve too, so that a pass can store nothing.
 namespace stripeflow::simulation {

@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "redundancy/space_reporter.h"
+#include "redundancy/space/space_reporter.h"
 #include "simulation/scenario.h"
 
 namespace stripeflow::simulation {

@@ -3,7 +3,7 @@
 #include "protocol/peer_messages.h"
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 
 // A location record whose data is nowhere. Its revocation must mark the file as damaged only if an
 // acknowledged write may have lost both its data and its parity.

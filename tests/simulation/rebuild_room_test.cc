@@ -1,5 +1,5 @@
 #include "simulation/failover_fixture.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 
 // Rebuilds and returns on disks with little free space.
 namespace stripeflow::simulation {

@@ -3,7 +3,7 @@
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 
 namespace stripeflow::simulation {
 namespace {

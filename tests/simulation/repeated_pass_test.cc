@@ -2,7 +2,7 @@
 #include "simulation/cluster/space_usage.h"
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 
 namespace stripeflow::simulation {
 namespace {

@@ -7,7 +7,7 @@
 #include "protocol/migration_messages.h"
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 #include "support/test_helpers.h"
 
 // Restores of etcd from a backup, with changes of the servers and the files in between.

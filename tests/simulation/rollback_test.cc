@@ -6,7 +6,7 @@
 #include "simulation/cluster/space_usage.h"
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 
 // Rollbacks to a copy that is not older than the server's published position. They look like a
 // crash, so only the peers can reveal what was lost.

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/cluster/store_contents.h"
-#include "store/log_format.h"
+#include "store/log/log_format.h"
 
 namespace stripeflow::simulation {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_index.h"
-#include "store/log_format.h"
+#include "store/log/log_format.h"
 
 namespace stripeflow::simulator {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/snapshot_file.h"
+#include "server/membership/snapshot_file.h"
 
 namespace stripeflow {
 

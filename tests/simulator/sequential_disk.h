@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "store/disk.h"
+#include "store/io/disk.h"
 
 namespace stripeflow::simulator {
 

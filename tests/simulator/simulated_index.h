@@ -1,7 +1,7 @@
 #pragma once
 
 #include "simulator/drive.h"
-#include "store/index.h"
+#include "store/index/index.h"
 
 namespace stripeflow::simulator {
 

@@ -9,9 +9,9 @@
 #include "base/async.h"
 #include "base/crc32c.h"
 #include "net/epoll_loop.h"
-#include "store/block_buffer.h"
-#include "store/commit_record.h"
 #include "store/data_directory.h"
+#include "store/io/block_buffer.h"
+#include "store/log/commit_record.h"
 
 namespace stripeflow {
 namespace {

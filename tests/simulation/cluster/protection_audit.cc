@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "redundancy/winner_sweep.h"
+#include "redundancy/reconciler/winner_sweep.h"
 #include "simulation/cluster/store_contents.h"
 
 namespace stripeflow::simulation {

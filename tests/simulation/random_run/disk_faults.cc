@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "simulation/random_run/fault_injector.h"
-#include "store/log_format.h"
+#include "store/log/log_format.h"
 
 namespace stripeflow::simulation {
 

@@ -1,4 +1,4 @@
-#include "client/group_planner.h"
+#include "client/write/group_planner.h"
 
 #include <gtest/gtest.h>
 

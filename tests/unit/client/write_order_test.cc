@@ -1,4 +1,4 @@
-#include "client/write_order.h"
+#include "client/write/write_order.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/lock_holders.h"
+#include "fuse/locks/lock_holders.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/request_rejecter.h"
+#include "fuse/connection/request_rejecter.h"
 
 #include <gtest/gtest.h>
 #include <linux/fuse.h>

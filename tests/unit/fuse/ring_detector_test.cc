@@ -1,4 +1,4 @@
-#include "fuse/ring_detector.h"
+#include "fuse/io_uring/ring_detector.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

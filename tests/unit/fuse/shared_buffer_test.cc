@@ -1,4 +1,4 @@
-#include "fuse/shared_buffer.h"
+#include "fuse/data/shared_buffer.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -1,4 +1,4 @@
-#include "fuse/write_routing.h"
+#include "fuse/data/write_routing.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "meta/leased_store.h"
+#include "meta/key_value/leased_store.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {

@@ -1,4 +1,4 @@
-#include "meta/load_table.h"
+#include "meta/quota/load_table.h"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
 #include <random>
 
 #include "base/task_group.h"
-#include "meta/lock_list.h"
-#include "meta/session_manager.h"
+#include "meta/locks/lock_list.h"
+#include "meta/locks/session_manager.h"
 #include "meta_client/meta_session.h"
 #include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"

@@ -1,4 +1,4 @@
-#include "meta/placement.h"
+#include "meta/namespace/placement.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "meta/request_expiry.h"
+#include "meta/namespace/request_expiry.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {

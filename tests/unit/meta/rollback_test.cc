@@ -1,5 +1,5 @@
-#include "meta/membership_snapshot.h"
-#include "meta/request_expiry.h"
+#include "meta/namespace/request_expiry.h"
+#include "meta/restore/membership_snapshot.h"
 #include "meta_client/meta_session.h"
 #include "protocol/meta_restore_messages.h"
 #include "unit/meta/meta_fixture.h"

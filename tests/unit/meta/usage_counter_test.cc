@@ -1,4 +1,4 @@
-#include "meta/usage_counter.h"
+#include "meta/quota/usage_counter.h"
 
 #include "unit/meta/meta_fixture.h"
 

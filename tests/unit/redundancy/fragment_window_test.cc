@@ -1,4 +1,4 @@
-#include "redundancy/fragment_window.h"
+#include "redundancy/reconciler/fragment_window.h"
 
 #include <gmock/gmock.h>
 

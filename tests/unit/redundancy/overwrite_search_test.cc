@@ -1,4 +1,4 @@
-#include "redundancy/overwrite_search.h"
+#include "redundancy/reclamation/overwrite_search.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "redundancy/regrouped_fragments.h"
+#include "redundancy/unconfirmed_writes/regrouped_fragments.h"
 
 #include <gtest/gtest.h>
 

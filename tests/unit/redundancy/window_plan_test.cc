@@ -1,4 +1,4 @@
-#include "redundancy/window_plan.h"
+#include "redundancy/reconciler/window_plan.h"
 
 #include <gmock/gmock.h>
 

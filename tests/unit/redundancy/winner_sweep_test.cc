@@ -1,4 +1,4 @@
-#include "redundancy/winner_sweep.h"
+#include "redundancy/reconciler/winner_sweep.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "server/registration.h"
+#include "server/membership/registration.h"
 #include "unit/server/server_fixture.h"
 
 namespace stripeflow {

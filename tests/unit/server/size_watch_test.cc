@@ -1,5 +1,5 @@
 #include "protocol/query_messages.h"
-#include "server/size_watch_table.h"
+#include "server/control/size_watch_table.h"
 #include "support/test_helpers.h"
 #include "unit/server/server_fixture.h"
 

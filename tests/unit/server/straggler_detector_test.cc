@@ -1,4 +1,4 @@
-#include "server/straggler_detector.h"
+#include "server/health/straggler_detector.h"
 
 #include <gtest/gtest.h>
 

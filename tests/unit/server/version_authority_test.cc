@@ -1,4 +1,4 @@
-#include "server/version_authority.h"
+#include "server/control/version_authority.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "base/crc32c.h"
-#include "store/commit_record.h"
+#include "store/log/commit_record.h"
 #include "unit/store/simulated_store.h"
 
 namespace stripeflow::store_test {

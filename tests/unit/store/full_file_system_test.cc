@@ -5,8 +5,8 @@
 #include "base/async.h"
 #include "base/mix_bits.h"
 #include "simulator/simulated_index.h"
-#include "store/overlay_index.h"
-#include "store/rocksdb_index.h"
+#include "store/index/overlay_index.h"
+#include "store/index/rocksdb_index.h"
 #include "unit/store/data_directory_fixture.h"
 
 namespace stripeflow::store_test {

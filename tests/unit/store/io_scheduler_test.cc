@@ -1,9 +1,9 @@
-#include "store/io_scheduler.h"
+#include "store/io/io_scheduler.h"
 
 #include <gtest/gtest.h>
 
 #include "simulator/simulator.h"
-#include "store/log_device.h"
+#include "store/io/log_device.h"
 #include "unit/store/quota_disk.h"
 
 namespace stripeflow::store_test {

@@ -1,4 +1,4 @@
-#include "store/file_runs.h"
+#include "store/space/file_runs.h"
 #include "unit/store/simulated_store.h"
 
 namespace stripeflow::store_test {

@@ -1,4 +1,4 @@
-#include "store/read_cache.h"
+#include "store/io/read_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "store/recent_keys.h"
+#include "store/index/recent_keys.h"
 
 #include <gtest/gtest.h>
 

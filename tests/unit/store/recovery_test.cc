@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "store/superblock.h"
+#include "store/log/superblock.h"
 #include "unit/store/simulated_store.h"
 
 namespace stripeflow::store_test {

@@ -8,7 +8,7 @@
 #include "base/crc32c.h"
 #include "simulator/sequential_disk.h"
 #include "simulator/simulator.h"
-#include "store/log_reader.h"
+#include "store/log/log_reader.h"
 
 namespace stripeflow::store_test {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "simulator/drive.h"
 #include "simulator/simulator.h"
-#include "store/log_device.h"
+#include "store/io/log_device.h"
 #include "unit/store/test_records.h"
 
 // Evaluates a Status or Result, and shows its message on failure.

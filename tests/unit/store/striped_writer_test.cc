@@ -6,8 +6,8 @@
 
 #include "base/task_group.h"
 #include "simulator/simulator.h"
-#include "store/log_writer.h"
-#include "store/superblock_writer.h"
+#include "store/log/log_writer.h"
+#include "store/log/superblock_writer.h"
 #include "unit/store/quota_disk.h"
 
 namespace stripeflow::store_test {

@@ -4,8 +4,8 @@
 #include <random>
 
 #include "base/crc32c.h"
-#include "store/block_buffer.h"
-#include "store/commit_record.h"
+#include "store/io/block_buffer.h"
+#include "store/log/commit_record.h"
 
 namespace stripeflow::store_test {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "net/epoll_loop.h"
 #include "store/data_directory.h"
-#include "store/superblock.h"
+#include "store/log/superblock.h"
 #include "unit/store/sample_store.h"
 
 namespace stripeflow::store_test {

@@ -1,0 +1,120 @@
+#include "client/cache/read_ahead.h"
+
+#include <algorithm>
+
+namespace stripeflow::client {
+namespace {
+
+// A larger read spends little of its time on the round trip.
+constexpr std::uint64_t kMaxReadBlockCount = 4;
+// A program that reads a header and then writes should take no lease.
+constexpr std::uint64_t kMinStreamReadCount = 3;
+// The blocks that stay behind a stream, for a reader that steps back.
+constexpr std::uint64_t kKeptBlockCount = 4;
+// A file's data is dropped this long after its last use. That also ends a suspension.
+constexpr Duration kIdleTime = 1s;
+constexpr Duration kMaxBlockAge = 5s;
+
+void AdvanceStream(ReadStream& stream, CachedFile& file, Extent extent, std::uint64_t block_size) {
+  if (stream.window_size == 0) stream.window_size = std::max(2 * block_size, extent.size);
+  const std::uint64_t drop_end =
+      extent.offset - std::min(extent.offset, kKeptBlockCount * block_size);
+  if (drop_end > stream.drop_end)
+    file.DropBlocksBetween(std::exchange(stream.drop_end, drop_end), drop_end);
+  if (file.IsCongested()) {
+    stream.window_size = 2 * block_size;
+    // One block still serves several smaller reads with one disk operation.
+    if (extent.size < block_size) stream.fetch_end = file.StartFetches(extent);
+    return;
+  }
+  // Half a window at a time, so that each home gets several blocks in one call.
+  if (stream.fetch_end < extent.end() + stream.window_size / 2 || !file.HasBlock(extent.offset) ||
+      !file.HasBlock(extent.end() - 1)) {
+    stream.fetch_end = file.StartFetches({extent.offset, extent.size + stream.window_size});
+  }
+}
+
+}  // namespace
+
+Task<bool> ReadAhead::Read(EngineFilePtr file, ReadExtent target, TimePoint deadline) {
+  const std::uint64_t max_window_size = engine_.servers.options().read_ahead_size;
+  const std::uint64_t block_size = CachedFile::GetBlockExtent(file->handle.layout, 0).size;
+  const Extent extent{target.offset, target.data.size()};
+  if (max_window_size == 0 || extent.size == 0 || extent.size > kMaxReadBlockCount * block_size ||
+      extent.offset > kMaxFileSize - extent.size) {
+    co_return false;
+  }
+  ReadStream& stream = file->read_streams.RecordRead(extent, block_size);
+  const auto entry = entries_.find(file->handle.id);
+  const bool is_cached = entry != entries_.end() && entry->second.file->HasBlock(extent.offset);
+  if (!is_cached && (stream.read_count < kMinStreamReadCount || file->known_size.size == 0)) {
+    co_return false;
+  }
+  const std::shared_ptr<CachedFile> cached_file = GetFile(file->handle);
+  if (!cached_file) co_return false;
+  cached_file->known_size().Merge(file->known_size.truncate_revision, file->known_size.size);
+  if (stream.read_count >= kMinStreamReadCount)
+    AdvanceStream(stream, *cached_file, extent, block_size);
+  if (!cached_file->HasBlock(extent.end() - 1)) co_return false;
+
+  const std::uint64_t stream_start = stream.start;
+  bool has_waited = false;
+  const bool is_filled = co_await cached_file->Read(target, deadline, has_waited);
+  // The window grows until it hides the latency, but wastes no more than the stream has read.
+  if (has_waited && stream.window_size != 0 && stream.start == stream_start) {
+    const std::uint64_t limit = std::min(max_window_size, stream.end - stream.start);
+    stream.window_size = std::max(stream.window_size, std::min(2 * stream.window_size, limit));
+  }
+  co_return is_filled;
+}
+
+std::optional<LeasedBytes> ReadAhead::GetLeasedBytes(FileId file, std::uint64_t offset) const {
+  const auto entry = entries_.find(file);
+  if (entry == entries_.end() || !entry->second.file->is_usable()) return std::nullopt;
+  return entry->second.file->GetLeasedBytes(offset);
+}
+
+std::optional<LeasedBytes> ReadAhead::ReadLeasedBytes(const EngineFilePtr& file, Extent extent) {
+  std::optional<LeasedBytes> block = GetLeasedBytes(file->handle.id, extent.offset);
+  if (!block || !block->IsCurrent(engine_.servers.loop().Now())) return std::nullopt;
+  extent.size = std::min(extent.size, block->extent.end() - extent.offset);
+  const std::uint64_t block_size = CachedFile::GetBlockExtent(file->handle.layout, 0).size;
+  ReadStream& stream = file->read_streams.RecordRead(extent, block_size);
+  const std::shared_ptr<CachedFile> cached_file = GetFile(file->handle);
+  if (stream.read_count >= kMinStreamReadCount) {
+    AdvanceStream(stream, *cached_file, extent, block_size);
+  }
+  return block;
+}
+
+void ReadAhead::PrepareChange(FileId file) {
+  const auto entry = entries_.find(file);
+  if (entry != entries_.end()) entry->second.file->ReleaseLeases();
+}
+
+std::shared_ptr<CachedFile> ReadAhead::GetFile(const FileHandle& handle) {
+  Entry& entry = entries_[handle.id];
+  if (!entry.file) entry.file = std::make_shared<CachedFile>(engine_, handle, cached_size_);
+  if (!timer_.is_pending()) timer_.StartAfter(kIdleTime / 4, [this] { RemoveUnusedData(); });
+  if (!entry.file->is_usable()) return nullptr;
+  entry.last_use_time = engine_.servers.loop().Now();
+  return entry.file;
+}
+
+void ReadAhead::RemoveUnusedData() {
+  const TimePoint now = engine_.servers.loop().Now();
+  std::erase_if(entries_, [now](const auto& item) {
+    const Entry& entry = item.second;
+    return entry.file.use_count() == 1 && entry.last_use_time + kIdleTime <= now &&
+           !(entry.file->is_usable() && entry.file->IsCongested());
+  });
+  for (auto& [id, entry] : entries_) {
+    if (entry.file.use_count() > 1) entry.last_use_time = now;
+    // The reader is about to use the blocks that arrived before the one that it waits for.
+    if (entry.file->is_usable() && entry.file->IsCongested()) continue;
+    entry.file->DropBlocksFetchedBefore(entry.file->is_usable() ? now - kMaxBlockAge : now);
+  }
+  if (!entries_.empty()) timer_.StartAfter(kIdleTime / 4, [this] { RemoveUnusedData(); });
+}
+
+}  // namespace stripeflow::client

@@ -1,0 +1,317 @@
+#include "client/size/file_size.h"
+
+#include <algorithm>
+
+#include "client/connections/server_request.h"
+#include "client/file_queries.h"
+#include "client/size/reported_sizes.h"
+#include "client/size/size_watcher.h"
+#include "client/size/truncate_versions.h"
+#include "client/write/mark_writer.h"
+#include "protocol/meta_restore_messages.h"
+#include "protocol/placement.h"
+#include "protocol/shard_map.h"
+
+namespace stripeflow::client {
+namespace {
+
+constexpr Duration kBufferedEndPollInterval = 10ms;
+
+Task<Result<SizeReply>> FetchSize(Call& call, ServerId server, Revision min_revision,
+                                  bool allows_provisional) {
+  const SizeRequest request{call.file(), min_revision, allows_provisional, call.announced_append()};
+  SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
+                         co_await CallServer(call, server, "size query", request));
+  if (reply.size > kMaxFileSize) {
+    co_return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
+  }
+  // See ReportedSizes.
+  call.known_size().Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);
+  call.write_time_ns() = std::max(call.write_time_ns(), reply.write_time_ns);
+  call.buffered_end_offset() = std::max(call.buffered_end_offset(), reply.buffered_end_offset);
+  co_return reply;
+}
+
+// Repeats the request while the server's answer is older than a truncate that this client knows.
+Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allows_provisional) {
+  for (int lag_count = 0;; ++lag_count) {
+    const Revision min_revision = call.known_size().truncate_revision;
+    SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
+                           co_await FetchSize(call, server, min_revision, allows_provisional));
+    if (reply.truncate_revision >= min_revision) co_return reply;
+    co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
+  }
+}
+
+// One question to every server of the set. The replies are merged into the call's known size.
+class SizeRound {
+ public:
+  SizeRound(Call& call, std::uint64_t sufficient_size, bool allows_provisional)
+      : call_(call),
+        sufficient_size_(sufficient_size),
+        allows_provisional_(allows_provisional),
+        pending_servers_(call.layout().servers),
+        data_sizes_(pending_servers_.size(), kMaxFileSize),
+        spare_count_(call.has_parity() ? 1 : 0),
+        reported_sizes_(call),
+        changed_(call.loop()) {}
+
+  // Whether a server was left out although another may have lost its copy of a mark.
+  bool NeedsFinalReplies() const {
+    return has_provisional_reply_ && reply_count_ < data_sizes_.size();
+  }
+
+  // Returns false if a truncate or a rebuild made some of the replies obsolete, if the only server
+  // with the largest size has failed, or if NeedsFinalReplies.
+  Task<Result<bool>> Run() {
+    const TimePoint start_time = call_.loop().Now();
+    for (std::size_t index = 0; index < data_sizes_.size(); ++index) queries_.Spawn(Query(index));
+    const auto is_acting = [this](ServerId server) { return call_.servers().IsActing(server); };
+    if (std::ranges::any_of(pending_servers_, is_acting)) {
+      queries_.Spawn(SkipRebuiltShards(call_.engine().meta.cached_view()));
+    }
+    while (!CanFinish()) co_await changed_.Wait();
+    if (!IsSufficient() && error_.ok() && !pending_servers_.empty()) {
+      co_await WaitForLastServers(call_.loop().Now() - start_time);
+    }
+    while (!IsSufficient() && reported_sizes_.GetMaximum() > call_.known_size().size) {
+      SF_CO_ASSIGN_OR_RETURN(const bool is_copied, co_await reported_sizes_.ReplicateMaximum());
+      if (!is_copied) co_return false;
+    }
+    if (IsSufficient()) co_return true;
+    SF_CO_RETURN_IF_ERROR(error_);
+    // The acting owners of retired shards check that too, but the round may have left them out.
+    SF_CO_RETURN_IF_ERROR(
+        CheckServersNotRetired(*call_.engine().meta.cached_view(), call_.file(), call_.layout()));
+    if (min_revision_ < call_.known_size().truncate_revision || may_precede_rebuild_ ||
+        NeedsFinalReplies()) {
+      co_return false;
+    }
+    call_.hole_size() = ComputeHoleSize();
+    if (damaged_server_ == kNoServer) co_return true;
+    if (call_.accepts_lost_size()) {
+      const KnownSize known = call_.known_size();
+      SF_CO_ASSIGN_OR_RETURN(const std::uint64_t end, co_await FindStoredEnd(call_, known.size));
+      call_.known_size().Merge(known.truncate_revision, end);
+      co_return call_.known_size().truncate_revision == known.truncate_revision;
+    }
+    co_return MakeError(EIO, "server {} lost size marks; the size is at least {}", damaged_server_,
+                        call_.known_size().size);
+  }
+
+ private:
+  static constexpr Duration kMinGracePeriod = 20ms;
+  static constexpr Duration kActingOwnerGracePeriod = 100ms;
+  // Longer than the delay between two connection attempts.
+  static constexpr Duration kProvisionalGracePeriod = 1s;
+
+  bool IsSufficient() const { return call_.known_size().size >= sufficient_size_; }
+  bool CanFinish() const {
+    return IsSufficient() || reported_sizes_.GetMaximum() >= sufficient_size_ || !error_.ok() ||
+           pending_servers_.size() <= spare_count_;
+  }
+
+  std::uint64_t ComputeHoleSize() const {
+    const Layout& layout = call_.layout();
+    std::uint64_t hole_size = 0;
+    for (std::uint32_t index = 0; index < layout.stripe_count; ++index) {
+      const std::uint64_t local_size = layout.GetLocalSize(index, call_.known_size().size);
+      hole_size += local_size - std::min(local_size, data_sizes_[index]);
+    }
+    return hole_size;
+  }
+
+  // The last servers add nothing that was acknowledged and is needed, but they may have the second
+  // copy of a mark, or the only copy of a failed write's mark.
+  Task<> WaitForLastServers(Duration elapsed) {
+    ServerPool& servers = call_.servers();
+    const auto is_responsive = [&](ServerId id) { return servers.GetLink(id).CheckResponsive(); };
+    const bool needs_all_replies =
+        has_provisional_reply_ && reported_sizes_.GetMaximum() < sufficient_size_;
+    const TimePoint deadline = call_.loop().Now() + (needs_all_replies ? kProvisionalGracePeriod
+                                                                       : kMinGracePeriod + elapsed);
+    while (!IsSufficient() && error_.ok() && !pending_servers_.empty() &&
+           (needs_all_replies || std::ranges::any_of(pending_servers_, is_responsive))) {
+      const bool is_notified = co_await changed_.WaitUntil(deadline);
+      if (is_notified) continue;
+      if (!needs_all_replies && pending_servers_.size() == 1) {
+        servers.GetLink(pending_servers_[0]).MarkUnresponsive();
+      }
+      break;
+    }
+  }
+
+  // They store no marks, and are silent whenever their host is. The view is from after the start of
+  // the query, because a disk may have returned.
+  Task<> SkipRebuiltShards(std::shared_ptr<const ClusterView> initial_view) {
+    co_await SleepFor(call_.loop(), kActingOwnerGracePeriod);
+    const auto view =
+        co_await call_.engine().meta.GetView(kActingOwnerGracePeriod / 2, call_.deadline());
+    if (!view.ok()) co_return;
+    const auto is_rebuilt = [&](ServerId id) {
+      const ServerInfo* server = (*view)->FindServer(id);
+      return server != nullptr && server->shard.is_rebuilt && !server->deferred_loss;
+    };
+    // No rebuild waits for a deleted or migrated file, so too few of its disks may remain.
+    std::vector<ServerId> disks = call_.layout().servers;
+    std::erase_if(disks, is_rebuilt);
+    if (Placement(**view, call_.layout()).CountDomains(disks) < 2) co_return;
+    may_precede_rebuild_ = std::ranges::any_of(pending_servers_, [&](ServerId id) {
+      const ServerInfo* initial = initial_view->FindServer(id);
+      return is_rebuilt(id) && (initial == nullptr || !initial->shard.is_rebuilt ||
+                                initial->incarnation != (*view)->FindServer(id)->incarnation);
+    });
+    if (std::erase_if(pending_servers_, is_rebuilt) != 0 && CanFinish()) changed_.NotifyAll();
+  }
+
+  Task<> Query(std::size_t server_index) {
+    const ServerId server = call_.layout().servers[server_index];
+    const Result<SizeReply> reply = co_await FetchCurrentSize(call_, server, allows_provisional_);
+    std::erase(pending_servers_, server);
+    if (reply.ok()) {
+      ++reply_count_;
+      reported_sizes_.AddReply(server, *reply);
+      has_provisional_reply_ |= reply->is_provisional;
+      min_revision_ = std::min(min_revision_, reply->truncate_revision);
+      data_sizes_[server_index] = reply->data_size.value_or(kMaxFileSize);
+      if (reply->is_damaged) damaged_server_ = server;
+    } else if (reply.status().code() == EIO && spare_count_ > 0) {
+      --spare_count_;
+    } else if (error_.ok()) {
+      error_ = reply.status();
+    }
+    if (CanFinish()) changed_.NotifyAll();
+  }
+
+  Call& call_;
+  std::uint64_t sufficient_size_;
+  bool allows_provisional_;
+  bool has_provisional_reply_ = false;
+  // A reply may lack the marks that the rebuild of a skipped shard has copied since.
+  bool may_precede_rebuild_ = false;
+  std::size_t reply_count_ = 0;
+  std::vector<ServerId> pending_servers_;
+  std::vector<std::uint64_t> data_sizes_;  // Upper bounds, in the order of the layout.
+  std::size_t spare_count_;                // How many more servers may be missed.
+  Revision min_revision_ = INT64_MAX;
+  ServerId damaged_server_ = kNoServer;
+  Status error_;
+  ReportedSizes reported_sizes_;
+  Condition changed_;
+  TaskScope queries_;
+};
+
+Status ValidateSize(std::uint64_t size) {
+  if (size <= kMaxFileSize) return {};
+  return MakeError(EFBIG, "size={} exceeds max_file_size={}", size, kMaxFileSize);
+}
+
+// Returns the revision of a committed truncate to `size` that began after this call did.
+Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size, std::uint32_t uid) {
+  MetaClient& meta = call.engine().meta;
+  const TruncateStateRequest query{call.file()};
+  SF_CO_ASSIGN_OR_RETURN(const TruncateReply state, co_await meta.Call(query, call.deadline()));
+  const Revision initial_revision = state.last_truncate.revision;
+  TruncateRequest request{.file = call.file(),
+                          .expected_revision = initial_revision,
+                          .size = size,
+                          .expected_fence_revision = state.fence_revision,
+                          .lock_session = call.lock_session(),
+                          .uid = uid};
+  for (std::uint32_t write_hold_ms = 0;;) {
+    SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call, write_hold_ms));
+    SF_CO_RETURN_IF_ERROR(call.CheckFence());
+    SF_CO_ASSIGN_OR_RETURN(const TruncateReply reply, co_await meta.Call(request, call.deadline()));
+    const LastTruncate& last = reply.last_truncate;
+    // Adopting another client's equal truncate lets thousands of ranks finish in two rounds.
+    const bool is_adopted = last.size == size && last.previous_revision > initial_revision;
+    if (reply.is_committed || is_adopted) co_return last.revision;
+    request.expected_revision = last.revision;
+    if (std::exchange(request.expected_fence_revision, reply.fence_revision) !=
+        reply.fence_revision) {
+      write_hold_ms = IncreaseWriteHold(write_hold_ms);
+    }
+  }
+}
+
+Task<Status> CheckTruncateNotLost(Call& call, Revision revision) {
+  const CheckNotRestoredRequest request{revision};
+  co_return (co_await call.engine().meta.Call(request, call.deadline())).status();
+}
+
+// Waits until `server` has applied the truncate of `revision` or a later one, and sets `is_found`
+// in the first case. A restore of etcd can lose the truncate, so `revision` enters the known size
+// only with a server's reply.
+Task<Status> WaitForTruncate(Call& call, ServerId server, Revision revision, bool& is_found) {
+  for (int lag_count = 0;; ++lag_count) {
+    SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
+                           co_await FetchSize(call, server, revision, /*allows_provisional=*/true));
+    is_found |= reply.truncate_revision == revision;
+    if (reply.truncate_revision >= revision) co_return Status();
+    SF_CO_RETURN_IF_ERROR(co_await CheckTruncateNotLost(call, revision));
+    co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
+  }
+}
+
+}  // namespace
+
+Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  for (bool allows_provisional = true; call.known_size().size < sufficient_size;) {
+    SizeRound round(call, sufficient_size, allows_provisional);
+    SF_CO_ASSIGN_OR_RETURN(const bool is_consistent, co_await round.Run());
+    if (is_consistent) break;
+    if (round.NeedsFinalReplies()) allows_provisional = false;
+  }
+  co_return call.known_size();
+}
+
+Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
+  call.known_size().Merge(revision, 0);
+  const Result<SizeReply> reply =
+      co_await FetchCurrentSize(call, server, /*allows_provisional=*/true);
+  co_return reply.status();
+}
+
+Task<Result<std::uint64_t>> RunGetSize(Call& call) {
+  SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
+  co_return known.size;
+}
+
+Task<Result<AppendPosition>> RunGetEndPosition(Call& call) {
+  for (std::uint64_t required_size = kMaxFileSize;;) {
+    SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
+    // Later buffered writes are concurrent with this call.
+    required_size = std::min(required_size, std::exchange(call.buffered_end_offset(), 0));
+    if (known.size >= required_size) co_return AppendPosition{known.size, known.truncate_revision};
+    co_await SleepFor(call.loop(), kBufferedEndPollInterval);
+  }
+}
+
+Task<Status> RunTruncate(Call& call, std::uint64_t size, std::uint32_t uid) {
+  SF_CO_RETURN_IF_ERROR(ValidateSize(size));
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await CommitTruncate(call, size, uid));
+  bool is_found = false;
+  TaskGroup updates(call.loop());
+  for (const ServerId server : call.layout().servers) {
+    updates.Spawn(WaitForTruncate(call, server, revision, is_found));
+  }
+  updates.Spawn(AnnounceTruncate(call, revision, size));
+  SF_CO_RETURN_IF_ERROR(co_await updates.Wait());
+  if (is_found) co_return Status();
+  co_return co_await CheckTruncateNotLost(call, revision);
+}
+
+Task<Status> RunExtend(Call& call, std::uint64_t size) {
+  SF_CO_RETURN_IF_ERROR(ValidateSize(size));
+  if (size == 0) co_return Status();
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  SizeMark mark{.home = call.layout().servers[call.layout().GetStripeIndex(size - 1)], .end = size};
+  SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant, co_await FetchVersion(call, mark.home));
+  SF_CO_RETURN_IF_ERROR(call.CheckFence());
+  mark.version = grant.mark_version;
+  co_return co_await WriteSizeMark(call, mark);
+}
+
+}  // namespace stripeflow::client

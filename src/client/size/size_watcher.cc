@@ -1,0 +1,73 @@
+#include "client/size/size_watcher.h"
+
+#include "client/connections/server_request.h"
+#include "client/size/file_size.h"
+
+namespace stripeflow::client {
+namespace {
+
+// A watcher may have missed one server of the file.
+constexpr std::size_t kAnnouncementCount = 2;
+
+Task<Status> AnnounceTruncateTo(Call& call, ServerId server, AnnounceTruncateRequest request) {
+  const Result<EmptyReply> reply = co_await CallServer(call, server, "truncate", request);
+  co_return reply.status();
+}
+
+}  // namespace
+
+void SizeWatcher::SetHandler(SizeChangeHandler handler) {
+  streams_.clear();
+  handler_ = std::move(handler);
+}
+
+SizeWatcher::Stream& SizeWatcher::GetStream(Call& call, ServerId server) {
+  Channel& channel = call.servers().GetLink(server).channel();
+  return streams_.try_emplace(server, handler_, server, channel).first->second;
+}
+
+Task<Result<std::uint64_t>> SizeWatcher::RunWatchSize(Call& call) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const WatchSize message{call.file(),
+                          {call.known_size().truncate_revision, call.known_size().size}};
+  // Each server receives the watch before the query, so a change shows in one of them.
+  for (const ServerId server : call.layout().servers) {
+    if (handler_ && call.servers().GetLink(server).CheckResponsive())
+      GetStream(call, server).SendWatch(message);
+  }
+  co_return co_await RunGetSize(call);
+}
+
+Task<Status> SizeWatcher::RunWatchPages(Call& call, std::vector<ServerId> servers,
+                                        Duration page_age) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const WatchPages message{call.file(), static_cast<std::uint64_t>(page_age / 1us)};
+  for (const ServerId server : servers) GetStream(call, server).SendWatch(message);
+  co_return Status();
+}
+
+void SizeWatcher::Stream::OnFrame(const Frame& frame) {
+  const Result<SizeNotice> notice = Decode<SizeNotice>(frame.body);
+  if (frame.type == SizeNotice::kType && notice.ok()) notices_.Spawn(HandleNotice(*notice));
+}
+
+Task<> SizeWatcher::Stream::HandleNotice(SizeNotice notice) {
+  const StreamId id = id_;
+  const auto extend_timeout = [&] {
+    channel_.Send(id, SizeNotice{.file = notice.file, .id = notice.id, .is_delayed = true});
+  };
+  Task<> handling = handler_(notice.file, server_, notice.pages, extend_timeout);
+  co_await handling;
+  channel_.Send(id, notice);
+}
+
+Task<Status> AnnounceTruncate(Call& call, Revision revision, std::uint64_t size) {
+  TaskGroup announcements(call.loop());
+  const std::vector<ServerId>& servers = call.layout().servers;
+  for (std::size_t index = 0; index < std::min(kAnnouncementCount, servers.size()); ++index) {
+    announcements.Spawn(AnnounceTruncateTo(call, servers[index], {call.file(), revision, size}));
+  }
+  co_return co_await announcements.Wait();
+}
+
+}  // namespace stripeflow::client

@@ -1,0 +1,239 @@
+#include "client/write/write_batcher.h"
+
+#include <algorithm>
+
+#include "client/connections/server_selector.h"
+#include "client/write/mark_writer.h"
+#include "client/write/parity_writer.h"
+
+namespace stripeflow::client {
+namespace {
+
+// A reader that has a larger write in its buffer can reconstruct from that write's own groups.
+constexpr std::size_t kMaxSmallFragmentCount = 4;
+// Wider groups save 3% more, and double the fetches of a degraded read.
+constexpr std::size_t kMaxSharedMemberCount = 16;
+constexpr std::size_t kMaxBatchWriteCount = 64;
+constexpr Duration kMaxBatchDelay = 50ms;
+// A batch does not wait for a write that has taken this many times as long as its latest one.
+constexpr int kOverdueFactor = 4;
+
+std::vector<PendingFragment*> ListFragments(WriteSlice& slice) {
+  std::vector<PendingFragment*> fragments;
+  for (PendingShare& share : slice.shares) {
+    for (PendingFragment& fragment : share.fragments) fragments.push_back(&fragment);
+  }
+  return fragments;
+}
+
+}  // namespace
+
+// It runs in the call of its oldest write, and uses the fragments of all.
+class WriteBatcher::SharedRequest {
+ public:
+  explicit SharedRequest(EventLoop& loop) : ended_(loop) {}
+
+  void AddWrite(WriteSlice& slice) {
+    if (oldest_ == nullptr || slice.start_time < oldest_->start_time) oldest_ = &slice;
+  }
+  WriteSlice& oldest() const { return *oldest_; }
+
+  void Start(Task<Status> task) {
+    Call& call = oldest_->call;
+    const TimePoint expiry =
+        oldest_->start_time + call.servers().GetSettings().GetVersionLifetime();
+    // After the version lifetime, the oldest member may have been freed.
+    tasks_.Spawn(std::move(task), [this, &loop = call.loop(), expiry](const Status& status) {
+      End(status.ok() && loop.Now() < expiry);
+    });
+  }
+  void Cancel() {
+    if (outcome_) return;
+    tasks_.CancelAll();
+    End(false);
+  }
+  // Returns whether it has succeeded.
+  Task<bool> Wait() {
+    if (!outcome_) co_await ended_.Wait();
+    co_return outcome_.value_or(false);
+  }
+
+  // Nobody relies on a group whose attempt has ended, so each member may be sent again alone.
+  Task<Status> Protect(WriteSlice& slice, PendingFragment& fragment) {
+    const bool is_protected = co_await Wait();
+    if (is_protected) co_return Status();
+    PendingGroup mirror{.fragments = {&fragment}, .was_sent = group.was_sent};
+    mirror.FinishParity();
+    const StagingLimiter::Charge charge =
+        slice.ChargeStaging(kNoServer, StagingLimiter::Role::kHolder);
+    co_return co_await WriteParity(slice, mirror);
+  }
+
+  // The marks follow the parity (I7). If a group fails, each write sends its own mark later.
+  Task<Status> WriteMarks(std::vector<std::shared_ptr<SharedRequest>> parity_requests,
+                          std::vector<SizeMark> marks) {
+    for (const auto& request : parity_requests) {
+      const bool is_protected = co_await request->Wait();
+      if (!is_protected) co_return MakeError(kRetryError, "a group of the batch has failed");
+    }
+    SF_CO_ASSIGN_OR_RETURN(mark_servers,
+                           co_await TryWriteSizeMarks(oldest_->call, std::move(marks)));
+    co_return Status();
+  }
+
+  PendingGroup group;               // Empty for size marks.
+  std::set<ServerId> mark_servers;  // Set once WriteMarks has succeeded.
+
+ private:
+  void End(bool has_succeeded) {
+    outcome_ = has_succeeded;
+    ended_.NotifyAll();
+  }
+
+  WriteSlice* oldest_ = nullptr;
+  std::optional<bool> outcome_;  // Whether it has succeeded, once it has ended.
+  Condition ended_;
+  TaskScope tasks_;
+};
+
+WriteBatcher::Entry::Entry(WriteBatcher& batcher, WriteSlice& slice)
+    : batcher_(batcher),
+      slice_(slice),
+      queue_(batcher.queues_.try_emplace(slice.call.file(), batcher.loop_).first->second),
+      is_batched_(std::exchange(queue_.latest, this) != nullptr),
+      list_(is_batched_ ? &queue_.sending : &queue_.others),
+      position_(list_->insert(list_->end(), this)),
+      batch_started_(batcher.loop_) {}
+
+WriteBatcher::Entry::~Entry() {
+  for (const auto& request : parity_requests_) request->Cancel();
+  if (mark_request_ && &mark_request_->oldest() == &slice_) mark_request_->Cancel();
+  list_->erase(position_);
+  if (queue_.latest == this) queue_.latest = nullptr;
+  if (queue_.sending.empty() && queue_.waiting.empty() && queue_.others.empty()) {
+    batcher_.queues_.erase(slice_.call.file());
+  }
+}
+
+Task<Status> WriteBatcher::Entry::Commit(SizeMark mark) {
+  mark_ = mark;
+  batcher_.AddWaitingEntry(*this);
+  if (!mark_request_) co_await batch_started_.Wait();
+  TaskGroup steps(batcher_.loop_);
+  auto request = parity_requests_.begin();
+  for (PendingFragment* fragment : ListFragments(slice_)) {
+    steps.Spawn((*request++)->Protect(slice_, *fragment));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
+  co_return co_await CommitMark();
+}
+
+Task<Status> WriteBatcher::Entry::CommitMark() {
+  const bool is_durable = co_await mark_request_->Wait();
+  if (!is_durable) co_return co_await WriteSizeMark(slice_.call, mark_);
+  const std::set<ServerId>& servers = mark_request_->mark_servers;
+  slice_.call.notifying_servers().insert(servers.begin(), servers.end());
+  co_return Status();
+}
+
+bool WriteBatcher::IsSmall(WriteSlice& slice) {
+  std::size_t fragment_count = 0;
+  for (const PendingShare& share : slice.shares) fragment_count += share.fragments.size();
+  return fragment_count <= kMaxSmallFragmentCount &&
+         fragment_count + 1 < slice.call.GetPlacement().CountDomains(slice.call.layout().servers);
+}
+
+void WriteBatcher::MoveEntry(Entry& entry, std::list<Entry*>& list) {
+  list.splice(list.end(), *entry.list_, entry.position_);
+  entry.list_ = &list;
+}
+
+// A batch starts when as many writes wait as are still sending, which keeps the disks busy with
+// the others. No write waits for longer than its data took.
+void WriteBatcher::AddWaitingEntry(Entry& entry) {
+  FileQueue& queue = entry.queue_;
+  MoveEntry(entry, queue.waiting);
+  const TimePoint now = loop_.Now();
+  const Duration latency = now - entry.slice_.start_time;
+  std::size_t sending_count = 0;
+  for (auto other = queue.sending.rbegin();
+       other != queue.sending.rend() && sending_count <= queue.waiting.size() &&
+       now - (*other)->slice_.start_time <= kOverdueFactor * latency;
+       ++other) {
+    ++sending_count;
+  }
+  if (queue.waiting.size() == kMaxBatchWriteCount) return StartBatch(queue);
+  const auto start_batch = [this, &queue] { StartBatch(queue); };
+  if (sending_count <= queue.waiting.size()) {
+    // Other acknowledgements may have arrived together with this one.
+    queue.timer.StartAt(now, start_batch);
+  } else if (!queue.timer.is_pending()) {
+    queue.timer.StartAfter(std::min(latency, kMaxBatchDelay), start_batch);
+  }
+}
+
+void WriteBatcher::StartBatch(FileQueue& queue) {
+  queue.timer.Cancel();
+  const std::vector<Entry*> entries(queue.waiting.begin(), queue.waiting.end());
+  if (entries.empty()) return;
+  const auto request = std::make_shared<SharedRequest>(loop_);
+  FileState state;
+  for (Entry* entry : entries) {
+    MoveEntry(*entry, queue.others);
+    state.Merge({.marks = {entry->mark_}});
+    request->AddWrite(entry->slice_);
+    entry->mark_request_ = request;
+    entry->batch_started_.NotifyAll();
+  }
+  StartGroups(entries);
+  std::vector<std::shared_ptr<SharedRequest>> parity_requests;
+  for (const Entry* entry : entries) {
+    std::ranges::copy(entry->parity_requests_, std::back_inserter(parity_requests));
+  }
+  request->Start(request->WriteMarks(std::move(parity_requests), std::move(state.marks)));
+}
+
+void WriteBatcher::StartGroups(const std::vector<Entry*>& entries) {
+  struct Member {
+    std::uint64_t size = 0;
+    PendingFragment* fragment = nullptr;
+    Entry* entry = nullptr;
+    std::size_t fragment_index = 0;
+  };
+  std::vector<Member> members;
+  for (Entry* entry : entries) {
+    for (PendingFragment* fragment : ListFragments(entry->slice_)) {
+      members.push_back(
+          {fragment->member.fragment.GetSize(), fragment, entry, entry->parity_requests_.size()});
+      entry->parity_requests_.emplace_back();
+    }
+  }
+  // Parity is as large as the largest member, so members of similar sizes go together.
+  std::ranges::stable_sort(members, std::greater(), &Member::size);
+  Call& call = entries[0]->slice_.call;
+  const std::vector<ServerId> preferred = ListPreferredServers(call);
+  GroupPacker packer(std::min(GetMaxMemberCount(call, preferred), kMaxSharedMemberCount));
+  const Placement& placement = call.GetPlacement();
+  std::vector<std::shared_ptr<SharedRequest>> requests;
+  for (const Member& member : members) {
+    const GroupMember& stored = member.fragment->member;
+    const DomainId home = placement.GetDomain(stored.fragment.home);
+    const DomainId location = stored.delegate ? placement.GetDomain(stored.delegate->server) : home;
+    const std::size_t index = packer.AddMember(home, location, home == location ? 1 : 2);
+    if (index == requests.size()) requests.push_back(std::make_shared<SharedRequest>(loop_));
+    requests[index]->group.fragments.push_back(member.fragment);
+    requests[index]->AddWrite(member.entry->slice_);
+    member.entry->parity_requests_[member.fragment_index] = requests[index];
+  }
+  for (const auto& request : requests) {
+    PendingGroup& group = request->group;
+    for (const PendingFragment* fragment : group.fragments) group.AddToParity(*fragment);
+    group.FinishParity();
+    group.domain_revision = placement.revision();
+    group.holder =
+        ChooseServer(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
+    request->Start(TryWriteParity(request->oldest(), group));
+  }
+}
+
+}  // namespace stripeflow::client

@@ -1,0 +1,293 @@
+#include "client/write/write_call.h"
+
+#include "base/scope_exit.h"
+#include "client/connections/server_request.h"
+#include "client/slicer.h"
+#include "client/write/append_versions.h"
+#include "client/write/early_parity.h"
+#include "client/write/handoff.h"
+#include "client/write/mark_writer.h"
+#include "client/write/parity_writer.h"
+#include "client/write/write_slice.h"
+#include "protocol/shard_map.h"
+
+namespace stripeflow::client {
+namespace {
+
+Task<Status> WriteData(WriteSlice& slice, PendingShare& share) {
+  const StagingLimiter::Charge charge =
+      slice.ChargeStaging(share.home, StagingLimiter::Role::kHome);
+  co_return co_await WriteShare(slice, share);
+}
+
+Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group,
+                          std::optional<TimePoint> early_request_time) {
+  if (early_request_time) {
+    const bool is_stored = co_await TryWriteParityEarly(slice, group, *early_request_time);
+    if (is_stored) co_return Status();
+  }
+  if (!slice.is_durable) co_await slice.became_durable.Wait();
+  const StagingLimiter::Charge charge =
+      slice.ChargeStaging(group.holder, StagingLimiter::Role::kHolder);
+  co_return co_await WriteParity(slice, group);
+}
+
+Task<Status> FetchBufferedGrant(Call& call, ServerId home, std::uint64_t end_offset,
+                                BufferedGrant& grant) {
+  const BufferedVersionRequest request{call.file(), end_offset};
+  SF_CO_ASSIGN_OR_RETURN(grant, co_await CallServer(call, home, "version request", request));
+  co_return Status();
+}
+
+class WriteCall {
+ public:
+  // `extents` are normalized and not empty. Only an append has `grants`.
+  WriteCall(Call& call, const std::vector<WriteExtent>& extents, BufferAccess access,
+            GrantMap grants = {})
+      : call_(call),
+        access_(access),
+        grants_(std::move(grants)),
+        slicer_(call, extents),
+        order_(call.engine().write_order, call.file(), extents, GetShareSizes(),
+               /*is_append=*/!grants_.empty()),
+        total_size_(GetTotalSize(extents)),
+        tasks_(call.loop()) {
+    const Layout& layout = call.layout();
+    mark_.end = GetEnd(extents.back());
+    mark_.home = layout.servers[layout.GetStripeIndex(mark_.end - 1)];
+  }
+
+  // Call it before Run.
+  void UseVersions(const WriteVersions& versions) {
+    order_.SetStartTime(versions.start_time);
+    for (const auto& [home, reply] : versions.grants) grants_[home] = reply.grant;
+    for (const auto& [home, end] : versions.end_offsets) {
+      if (home != mark_.home) other_marks_.push_back({home, grants_.at(home).mark_version, end});
+    }
+  }
+
+  // Call it after Run. A new version would order buffered writes after later ones, so they are
+  // never written again. Appends avoid them instead, for as long as their homes remember them.
+  Task<Status> CheckNotReplaced(const WriteVersions& versions) {
+    const bool has_same_homes = std::ranges::all_of(grants_, [&](const auto& entry) {
+      const auto identity = call_.servers().GetLink(entry.first).channel().GetIdentity();
+      return identity && identity->incarnation == GetIncarnation(entry.second.version);
+    });
+    const auto is_remembered = [&](Duration lifetime) {
+      return has_same_homes && call_.loop().Now() - versions.start_time < lifetime * 7 / 8;
+    };
+    if (is_remembered(kBufferedWriteLifetime)) co_return Status();
+    if (is_remembered(call_.servers().GetSettings().GetVersionLifetime()))
+      order_.IgnoreReplacements();
+    if (order_.may_have_missed_appends()) {
+      SF_CO_ASSIGN_OR_RETURN(const bool may_be_replaced,
+                             co_await MayHaveLaterAppend(call_, grants_));
+      if (may_be_replaced) order_.MarkAllAppended();
+    }
+    if (order_.ListAppendedParts().empty()) co_return Status();
+    co_return Status(
+        EIO, "another mount's append or mapping may have replaced the data while it was delayed");
+  }
+
+  Task<Status> Run() {
+    SF_CO_RETURN_IF_ERROR(co_await call_.servers().LoadView(call_.deadline()));
+    WriteConfirmer& confirmer = call_.engine().write_confirmer;
+    confirmer.BeginWrite();
+    const ScopeExit end_write([&] { confirmer.EndWrite(); });
+    const auto write_slice = [this] { return call_.RunWithinVersionLifetime(WriteNextSlice()); };
+    const Status status = co_await slicer_.RunSlices(tasks_, write_slice);
+    SF_CHECK(!status.ok() || durable_size_ == total_size_);  // I16
+    co_return status;
+  }
+
+  // Await it after Run.
+  Task<Result<std::vector<WriteExtent>>> FindAppendedParts() {
+    if (order_.may_have_missed_appends()) {
+      const AppendStateRequest request{call_.file()};
+      SF_CO_ASSIGN_OR_RETURN(const AppendStateReply state,
+                             co_await call_.engine().meta.Call(request, call_.deadline()));
+      if (state.may_have_appends) order_.MarkAllAppended();
+    }
+    co_return order_.ListAppendedParts();
+  }
+
+  void MarkSucceeded() { order_.MarkSucceeded(); }
+
+  bool MayOverlapReplacement() const {
+    return order_.has_seen_replacement() || order_.may_have_missed_appends();
+  }
+
+ private:
+  std::vector<std::uint64_t> GetShareSizes() const {
+    std::vector<std::uint64_t> sizes(call_.layout().stripe_count);
+    for (const auto& share : slicer_.shares()) {
+      sizes[share.stripe_index()] = share.remaining_size();
+    }
+    return sizes;
+  }
+
+  bool IsLastByteTaken(const Share<WriteExtent>& share) const {
+    return share.home() == mark_.home && share.remaining_size() == 0;
+  }
+
+  // A single flow carries the size mark, so it takes one commit where two flows would take two.
+  std::size_t GetFlowChunkCount(const Share<WriteExtent>& share) const {
+    const std::size_t count = call_.GetFlowChunkCount();
+    const std::size_t merged_count = std::min<std::size_t>(2 * count, kMaxFlowChunkCount);
+    const bool is_single_flow = !call_.has_parity() && share.remaining_size() == total_size_ &&
+                                total_size_ <= merged_count * call_.GetChunkSize();
+    return is_single_flow ? merged_count : count;
+  }
+
+  Task<Status> WriteNextSlice() {
+    if (const auto& view = call_.engine().meta.cached_view()) {
+      SF_CO_RETURN_IF_ERROR(CheckTwoServersRemain(*view, call_.file(), call_.layout()));
+    }
+    WriteSlice slice(call_, access_);
+    slice.shares.reserve(slicer_.shares().size());
+    const PendingShare* last_share = nullptr;
+    slicer_.TakeSlice([&](Share<WriteExtent>& source) {
+      slice.AddShare(source, order_, GetFlowChunkCount(source));
+      if (!grants_.empty()) slice.shares.back().AcceptGrant(grants_.at(source.home()));
+      if (!IsLastByteTaken(source)) return;
+      last_share = &slice.shares.back();
+      slice.shares.back().logs_write_time = !call_.has_parity();
+    });
+    std::optional<WriteBatcher::Entry> batch_entry;
+    if (call_.has_parity() && slice.size == total_size_ && other_marks_.empty() &&
+        WriteBatcher::IsSmall(slice)) {
+      batch_entry.emplace(call_.engine().write_batcher, slice);
+    }
+    const bool is_batched = batch_entry && batch_entry->is_batched();
+    if (call_.has_parity()) {
+      if (!is_batched) slice.PlanParity();
+    } else if (slice.shares[0].size == total_size_) {
+      slice.shares[0].mark_end = mark_.end;
+    }
+    if (access_ == BufferAccess::kShared) co_await slice.ReserveStaging();
+
+    TaskGroup steps(call_.loop());
+    for (PendingShare& share : slice.shares) steps.Spawn(WriteData(slice, share));
+    // The requests leave first, so that the checksums and parity overlap their round trip.
+    co_await YieldToLoop(call_.loop());
+    slice.Seal();
+    TaskGroup protection(call_.loop());
+    const std::optional<TimePoint> early_request_time = PlanEarlyParityRequests(slice);
+    for (PendingGroup& group : slice.groups) {
+      protection.Spawn(ProtectGroup(slice, group, early_request_time));
+    }
+    SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
+    slice.is_durable = true;
+    slice.became_durable.NotifyAll();
+    if (!slice.groups.empty()) {
+      call_.engine().data_latency.AddSample(call_.loop().Now() - slice.start_time);
+    }
+    if (last_share != nullptr) FinishMark(*last_share);
+    if (is_batched) {
+      writes_mark_ = false;
+      protection.Spawn(batch_entry->Commit(mark_));
+    }
+    call_.statistics().written_byte_count += slice.size;
+    SF_CO_RETURN_IF_ERROR(co_await protection.Wait());
+    if (call_.has_parity()) ConfirmSlice(slice);
+    AddDurableBytes(slice.size);
+    co_return Status();
+  }
+
+  void ConfirmSlice(const WriteSlice& slice) {
+    for (const PendingShare& share : slice.shares) {
+      for (const PendingFragment& fragment : share.fragments) {
+        call_.engine().write_confirmer.AddFragment(call_.file(), fragment.member.fragment.GetKey());
+      }
+    }
+  }
+
+  // `share` has the write's last byte, and is acknowledged.
+  void FinishMark(const PendingShare& share) {
+    SF_CHECK(share.grant.has_value());
+    mark_.version = share.grant->mark_version;
+    // With parity, the second copy of the home's mark may be missing. See specs/covered_marks.pml.
+    const bool is_covered =
+        !call_.has_parity() && share.durable_mark && share.durable_mark->Dominates(mark_);
+    writes_mark_ = (!share.mark_end && !is_covered) || !other_marks_.empty();
+  }
+
+  void AddDurableBytes(std::uint64_t size) {
+    durable_size_ += size;
+    SF_CHECK(durable_size_ <= total_size_);  // I7
+    if (durable_size_ == total_size_ && writes_mark_) {
+      tasks_.Spawn(WriteSizeMark(call_, mark_, other_marks_));
+    }
+  }
+
+  Call& call_;
+  BufferAccess access_;
+  GrantMap grants_;  // Empty if the flows take the versions.
+  bool writes_mark_ = true;
+  Slicer<WriteExtent> slicer_;
+  WriteOrder::Entry order_;
+  std::uint64_t total_size_;
+  std::uint64_t durable_size_ = 0;
+  SizeMark mark_;
+  std::vector<SizeMark> other_marks_;  // See WriteVersions::end_offsets.
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
+                      const WriteVersions* versions) {
+  SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
+  if (extents.empty()) co_return Status();
+  WriteCall write(call, extents, access);
+  if (versions != nullptr) write.UseVersions(*versions);
+  SF_CO_RETURN_IF_ERROR(co_await write.Run());
+  if (versions != nullptr) {
+    SF_CO_RETURN_IF_ERROR(co_await write.CheckNotReplaced(*versions));
+    write.MarkSucceeded();
+    co_return Status();
+  }
+  SF_CO_ASSIGN_OR_RETURN(auto appended_parts, co_await write.FindAppendedParts());
+  while (!appended_parts.empty()) {
+    const std::vector<WriteExtent> parts = std::exchange(appended_parts, {});
+    WriteCall rewrite(call, parts, access);
+    SF_CO_RETURN_IF_ERROR(co_await rewrite.Run());
+    // A later append sees the first attempt. A replacement does not if an earlier one has hidden
+    // it.
+    if (!rewrite.MayOverlapReplacement()) break;
+    SF_CO_ASSIGN_OR_RETURN(appended_parts, co_await rewrite.FindAppendedParts());
+  }
+  write.MarkSucceeded();
+  co_return Status();
+}
+
+Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent) {
+  if (extent.offset > kMaxFileSize || extent.size > kMaxFileSize - extent.offset) {
+    co_return MakeError(EFBIG, "offset={} and size={} exceed max_file_size={}", extent.offset,
+                        extent.size, kMaxFileSize);
+  }
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const Layout& layout = call.layout();
+  WriteVersions versions{.start_time = call.loop().Now()};
+  versions.end_offsets[layout.servers[layout.GetStripeIndex(extent.end() - 1)]] = extent.end();
+  TaskGroup fetches(call.loop());
+  for (const ServerId home : ListHomes(layout, extent)) {
+    fetches.Spawn(FetchBufferedGrant(call, home, extent.end(), versions.grants[home]));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+  SF_CO_RETURN_IF_ERROR(call.CheckFence());
+  co_return versions;
+}
+
+Task<Result<AppendOutcome>> WriteWithGrants(Call& call, const std::vector<WriteExtent>& extents,
+                                            const GrantMap& grants,
+                                            Function<Status()> check_locks) {
+  WriteCall write(call, extents, BufferAccess::kExclusive, grants);
+  // The next holder of the lock announces its append after this, so `write` learns of it.
+  SF_CO_RETURN_IF_ERROR(check_locks());
+  SF_CO_RETURN_IF_ERROR(co_await write.Run());
+  SF_CO_ASSIGN_OR_RETURN(const auto appended_parts, co_await write.FindAppendedParts());
+  co_return appended_parts.empty() ? AppendOutcome::kWritten : AppendOutcome::kOverlapped;
+}
+
+}  // namespace stripeflow::client

@@ -1,0 +1,181 @@
+#include "client/write/write_slice.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/crc32c.h"
+#include "base/streaming_copy.h"
+#include "client/connections/server_selector.h"
+#include "client/scattered_bytes.h"
+#include "client/write/group_planner.h"
+
+namespace stripeflow::client {
+namespace {
+
+// The staging copy of such a slice leaves the cache before it is sent.
+constexpr std::uint64_t kMinStreamedSliceSize = 4 * kMiB;
+constexpr std::size_t kPrivateCopySize = 16 * kKiB;
+
+// Does the work of Seal and AddToParity on small private copies, and writes the staging copy past
+// the cache. `parity` is empty, or at least as long as the fragment.
+void SealStreaming(PendingFragment& fragment, MutableByteView parity) {
+  alignas(64) std::array<std::byte, kPrivateCopySize> storage;
+  std::uint32_t crc = 0;
+  ZipScattered(fragment.buffers, fragment.staging, [&](ByteView source, MutableByteView target) {
+    for (std::size_t offset = 0; offset < source.size(); offset += storage.size()) {
+      const std::span copy =
+          std::span(storage).first(std::min(storage.size(), source.size() - offset));
+      std::memcpy(copy.data(), &source[offset], copy.size());
+      CopyStreaming(&target[offset], copy.data(), copy.size(), std::memcpy);
+      crc = ComputeCrc32c(copy, crc);
+      if (parity.empty()) continue;
+      XorInto(parity, copy);
+      parity = parity.subspan(copy.size());
+    }
+  });
+  fragment.buffers.assign(fragment.staging.begin(), fragment.staging.end());
+  fragment.member.fragment.crc = crc;
+}
+
+void SealGroup(PendingGroup& group, bool is_streamed) {
+  for (PendingFragment* fragment : group.fragments) {
+    if (is_streamed && group.fragments.size() > 1) {
+      group.parity.resize(
+          std::max<std::size_t>(group.parity.size(), fragment->member.fragment.GetSize()));
+      SealStreaming(*fragment, group.parity);
+    } else {
+      fragment->Seal();
+      group.AddToParity(*fragment);
+    }
+  }
+  group.FinishParity();
+}
+
+}  // namespace
+
+void PendingFragment::Seal() {
+  if (!staging.empty()) {
+    CopyScattered(buffers, staging);
+    buffers.assign(staging.begin(), staging.end());
+  }
+  member.fragment.crc = ComputeScatteredCrc(buffers);
+}
+
+void PendingGroup::AddToParity(const PendingFragment& fragment) {
+  if (fragments.size() == 1) return;
+  parity.resize(std::max<std::size_t>(parity.size(), fragment.member.fragment.GetSize()));
+  XorScatteredInto(parity, fragment.buffers);
+}
+
+void PendingGroup::FinishParity() {
+  crc = fragments.size() == 1 ? fragments[0]->member.fragment.crc : ComputeCrc32c(parity);
+}
+
+std::vector<ServerId> PendingGroup::ListMemberServers() const {
+  std::vector<ServerId> servers;
+  servers.reserve(fragments.size() + 1);
+  for (const PendingFragment* fragment : fragments) {
+    servers.push_back(fragment->member.fragment.home);
+    if (fragment->member.delegate) servers.push_back(fragment->member.delegate->server);
+  }
+  return servers;
+}
+
+bool PendingGroup::IsDispersed(const Placement& placement) const {
+  DomainOccupancy occupancy(placement);
+  return std::ranges::all_of(fragments, [&](const PendingFragment* fragment) {
+    const GroupMember& member = fragment->member;
+    return occupancy.Occupy(member.fragment.home,
+                            member.delegate ? member.delegate->server : member.fragment.home);
+  });
+}
+
+void PendingShare::AcceptGrant(const VersionGrant& new_grant) {
+  if (grant) return;
+  grant = new_grant;
+  for (PendingFragment& fragment : fragments) fragment.member.fragment.version = new_grant.version;
+  order->AddVersionedBytes(stripe_index, size);
+}
+
+void WriteSlice::AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order,
+                          std::size_t max_chunk_count) {
+  PendingShare share{.home = source.home(), .stripe_index = source.stripe_index(), .order = &order};
+  while (source.remaining_size() > 0 && share.fragments.size() < max_chunk_count) {
+    SharePart<ByteView> part = source.Take(call.GetChunkSize(), kMaxFragmentExtentCount);
+    PendingFragment& fragment = share.fragments.emplace_back();
+    fragment.member.fragment = {.home = share.home, .extents = std::move(part.extents)};
+    fragment.buffers = std::move(part.buffers);
+    share.size += part.size;
+  }
+  size += share.size;
+  shares.push_back(std::move(share));
+}
+
+void WriteSlice::PlanParity() {
+  const std::vector<ServerId> preferred = ListPreferredServers(call);
+  const Placement& placement = call.GetPlacement();
+  std::vector<ShareShape> shapes;
+  shapes.reserve(shares.size());
+  for (const PendingShare& share : shares) {
+    shapes.push_back({placement.GetDomain(share.home), share.fragments.size()});
+  }
+  const std::uint64_t plan_id = call.loop().GenerateRandom();
+  const auto plan = PlanGroups(shapes, GetMaxMemberCount(call, preferred), plan_id);
+  groups.resize(plan.size());
+  for (std::size_t group_index = 0; group_index < plan.size(); ++group_index) {
+    PendingGroup& group = groups[group_index];
+    for (const FragmentIndex& index : plan[group_index]) {
+      group.fragments.push_back(&shares[index.share_index].fragments[index.row_index]);
+    }
+    group.holder =
+        ChooseServer(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
+    const PlannedGroup planned{plan_id + group_index, group.fragments.front()->member.fragment.home,
+                               static_cast<std::uint8_t>(group.fragments.size())};
+    for (PendingFragment* fragment : group.fragments) {
+      fragment->group = &group;
+      fragment->member.fragment.planned_group = planned;
+      fragment->member.fragment.holder_hint = group.holder;
+    }
+  }
+}
+
+Task<> WriteSlice::ReserveStaging() {
+  using Role = StagingLimiter::Role;
+  std::vector<StagingLimiter::AccountId> accounts;
+  for (const PendingShare& share : shares) {
+    // A slice that held a charge during this wait could block its own predecessor.
+    co_await share.order->WaitForPredecessors(share.stripe_index);
+    accounts.emplace_back(share.home, Role::kHome);
+  }
+  for (const PendingGroup& group : groups) accounts.emplace_back(group.holder, Role::kHolder);
+  // Stands for holders that are chosen later.
+  if (groups.empty()) accounts.emplace_back(kNoServer, Role::kHolder);
+  co_await call.engine().write_staging.WaitForCapacity(std::move(accounts));
+  for (PendingShare& share : shares) {
+    for (PendingFragment& fragment : share.fragments) {
+      fragment.staging = staging.Allocate(fragment.member.fragment.GetSize());
+    }
+  }
+}
+
+StagingLimiter::Charge WriteSlice::ChargeStaging(ServerId server, StagingLimiter::Role role) const {
+  if (access == BufferAccess::kExclusive) return {};
+  return call.engine().write_staging.AddCharge({server, role}, size);
+}
+
+void WriteSlice::Seal() {
+  if (std::exchange(is_sealed, true)) return;
+  ParallelExecutor& executor = call.servers().executor();
+  const bool is_streamed = access == BufferAccess::kShared && size >= kMinStreamedSliceSize;
+  if (!groups.empty()) {
+    executor.Run(groups.size(), [&](std::size_t index) { SealGroup(groups[index], is_streamed); });
+  } else {
+    executor.Run(shares.size(), [&](std::size_t index) {
+      for (PendingFragment& fragment : shares[index].fragments) {
+        is_streamed ? SealStreaming(fragment, {}) : fragment.Seal();
+      }
+    });
+  }
+}
+
+}  // namespace stripeflow::client

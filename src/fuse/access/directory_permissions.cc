@@ -1,0 +1,38 @@
+#include "fuse/access/directory_permissions.h"
+
+#include <utility>
+
+namespace stripeflow::mount {
+namespace {
+
+// How long a thread may take to process its reply.
+constexpr Duration kReplyLifetime = 1s;
+
+}  // namespace
+
+void DirectoryPermissions::PrepareReply(FileInfo& info, TimePoint now) {
+  if (info.type != FileType::kDirectory) return;
+  const std::scoped_lock lock(mutex_);
+  Entry& entry = entries_[info.id];
+  Permissions& newest = entry.permissions;
+  if (info.permission_version > newest.version && now < entry.expiry)
+    entry.has_hidden_change = true;
+  if (info.permission_version >= newest.version) newest = Permissions::FromFile(info);
+  entry.expiry = now + kReplyLifetime;
+  info.mode = newest.mode;
+  info.uid = newest.uid;
+  info.gid = newest.gid;
+}
+
+bool DirectoryPermissions::TakeHiddenChange(FileId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && std::exchange(entry->second.has_hidden_change, false);
+}
+
+void DirectoryPermissions::RemoveExpired(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry < now; });
+}
+
+}  // namespace stripeflow::mount

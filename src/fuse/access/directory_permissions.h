@@ -1,0 +1,35 @@
+#pragma once
+
+#include <mutex>
+#include <unordered_map>
+
+#include "base/event_loop.h"
+#include "fuse/access/permissions.h"
+
+namespace stripeflow::mount {
+
+// The kernel discards the attributes in a reply if it has applied another one since the request,
+// even an older one. This class finds the lookups that could thus miss a change of a directory's
+// mode or owner (journal/mount.md). Thread-safe.
+class DirectoryPermissions {
+ public:
+  // Call it before each reply with `info`. If that is a directory, it gets the newest known mode
+  // and owner.
+  void PrepareReply(FileInfo& info, TimePoint now);
+  // Returns true once after a change that an earlier reply may hide.
+  bool TakeHiddenChange(FileId id);
+  // Forgets the directories whose replies the kernel has had time to process.
+  void RemoveExpired(TimePoint now);
+
+ private:
+  struct Entry {
+    Permissions permissions;
+    TimePoint expiry = TimePoint::min();
+    bool has_hidden_change = false;
+  };
+
+  std::mutex mutex_;
+  std::unordered_map<FileId, Entry> entries_;
+};
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,49 @@
+#include "fuse/access/privilege_bits.h"
+
+#include <linux/capability.h>
+
+#include "client/write/mode_change.h"
+#include "fuse/access/permissions.h"
+
+namespace stripeflow::mount {
+
+bool LacksFsetidCapability(const Request& request) {
+  const Caller caller = DescribeCaller(request.caller());
+  // The kernel ignores the capability in a user namespace, which maps only some ids.
+  return (caller.capabilities >> CAP_FSETID & 1) == 0 || caller.mapped_uids.empty() ||
+         caller.mapped_uids[0].count != UINT32_MAX;
+}
+
+Task<Status> ClearPrivilegeBits(Shard& shard, const Request& request, FileNode& node) {
+  const TimePoint start_time = shard.loop().Now();
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(node.id));
+  if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
+  node.RecordModeQuery(start_time);
+  if (client::GetPrivilegeBits(info.mode) == 0) co_return Status();
+  const Result<FileInfo> updated =
+      co_await ChangeOwner(shard, request, info, std::nullopt, std::nullopt);
+  if (updated.ok()) node.UpdatePermissions(*updated);
+  co_return updated.status();
+}
+
+Task<Result<FileInfo>> ChangeOwner(Shard& shard, const Request& request, FileInfo info,
+                                   std::optional<std::uint32_t> uid,
+                                   std::optional<std::uint32_t> gid) {
+  SetAttributesRequest update{
+      .file = info.id, .uid = uid, .gid = gid, .caller = DescribeCaller(request.caller())};
+  while (true) {
+    const std::uint32_t bits =
+        info.type == FileType::kRegular ? client::GetPrivilegeBits(info.mode) : 0;
+    update.mode = bits != 0 ? std::optional(info.mode & ~bits) : std::nullopt;
+    update.expected_permission_version = info.permission_version;
+    Result<FileInfo> updated = co_await shard.link().CallMeta(update);
+    if (updated.status().code() != kPreconditionError) co_return updated;
+    SF_CO_ASSIGN_OR_RETURN(info, co_await shard.link().LookUpFile(update.file));
+  }
+}
+
+bool MayHavePrivilegeBits(const FileNode& node) {
+  return client::GetPrivilegeBits(node.permissions().mode) != 0 || node.MayModeBeOutdated();
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,265 @@
+#include "fuse/callers/call_kind.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
+#include <vector>
+
+#include "base/file_descriptor.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+
+// The line in /proc/PID/syscall.
+struct SystemCall {
+  std::uint64_t number = 0;
+  std::array<std::uint64_t, 6> arguments{};
+  std::uint64_t stack_pointer = 0;
+};
+
+SystemCall ParseSystemCall(char* text) {
+  const auto take_number = [&] { return std::strtoull(text, &text, 0); };
+  SystemCall call{.number = take_number()};
+  std::ranges::generate(call.arguments, take_number);
+  call.stack_pointer = take_number();
+  return call;
+}
+
+template <typename T>
+bool ReadMemory(pid_t thread_id, const std::vector<iovec>& sources, std::vector<T>& values) {
+  const iovec target{values.data(), values.size() * sizeof(T)};
+  return ::process_vm_readv(thread_id, &target, 1, sources.data(), sources.size(), 0) ==
+         static_cast<ssize_t>(target.iov_len);
+}
+
+// Of an io_submit call. The result is empty if they are unreadable.
+std::vector<iocb> ReadControlBlocks(pid_t thread_id, const SystemCall& call) {
+  const std::uint64_t block_count = call.arguments[1];
+  if (block_count > UIO_MAXIOV) return {};
+  std::vector<void*> addresses(block_count);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  const iovec list{reinterpret_cast<void*>(call.arguments[2]), block_count * sizeof(void*)};
+  if (!ReadMemory(thread_id, {list}, addresses)) return {};
+  std::vector<iovec> sources;
+  sources.reserve(block_count);
+  for (void* address : addresses) sources.push_back({address, sizeof(iocb)});
+  std::vector<iocb> blocks(block_count);
+  if (!ReadMemory(thread_id, sources, blocks)) blocks.clear();
+  return blocks;
+}
+
+// The request may belong to any of `blocks`.
+CallKind ClassifySubmission(const std::vector<iocb>& blocks) {
+  const auto is_append = [](const iocb& block) { return (block.aio_rw_flags & RWF_APPEND) != 0; };
+  if (blocks.empty()) return CallKind::kOpaqueSubmit;
+  if (std::ranges::none_of(blocks, is_append)) return CallKind::kWrite;
+  return std::ranges::all_of(blocks, is_append) ? CallKind::kAppend : CallKind::kOpaqueSubmit;
+}
+
+// Returns the iovec array of `call`, which is empty if it is unreadable.
+std::vector<iovec> ReadVector(pid_t thread_id, const SystemCall& call) {
+  std::vector<iovec> buffers(std::min<std::uint64_t>(call.arguments[2], UIO_MAXIOV));
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  const iovec list{reinterpret_cast<void*>(call.arguments[1]), buffers.size() * sizeof(iovec)};
+  if (!ReadMemory(thread_id, {list}, buffers)) buffers.clear();
+  return buffers;
+}
+
+std::uint64_t ReadVectorSize(pid_t thread_id, const SystemCall& call) {
+  std::uint64_t size = 0;
+  for (const iovec& buffer : ReadVector(thread_id, call)) size += buffer.iov_len;
+  return size;
+}
+
+// Returns 0 unless `blocks` is a single write.
+std::uint64_t ReadWriteSize(pid_t thread_id, const std::vector<iocb>& blocks) {
+  if (blocks.size() != 1) return 0;
+  const iocb& block = blocks[0];
+  if (block.aio_lio_opcode == IOCB_CMD_PWRITE) return block.aio_nbytes;
+  if (block.aio_lio_opcode != IOCB_CMD_PWRITEV) return 0;
+  return ReadVectorSize(thread_id,
+                        {SYS_pwritev, {block.aio_fildes, block.aio_buf, block.aio_nbytes}});
+}
+
+ReadArguments ParseReadArguments(pid_t thread_id, const SystemCall& call) {
+  ReadArguments read{.descriptor = static_cast<int>(call.arguments[0])};
+  if (call.number != SYS_read && call.number != SYS_readv) {
+    read.offset = static_cast<off_t>(call.arguments[3]);
+  }
+  if (call.number == SYS_read || call.number == SYS_pread64) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+    read.buffers = {{reinterpret_cast<void*>(call.arguments[1]), call.arguments[2]}};
+  } else {
+    read.buffers = ReadVector(thread_id, call);
+  }
+  return read;
+}
+
+CallKind ClassifyWriteFlags(std::uint64_t flags) {
+  if ((flags & RWF_APPEND) != 0) return CallKind::kAppend;
+  return (flags & kNoAppendFlag) != 0 ? CallKind::kNoAppend : CallKind::kWrite;
+}
+
+CallKind ClassifyFcntlCommand(int command) {
+  if (command == F_SETLK || command == F_SETLKW) return CallKind::kProcessLock;
+  const bool is_open_file_lock = command == F_OFD_SETLK || command == F_OFD_SETLKW;
+  return is_open_file_lock ? CallKind::kOpenFileLock : CallKind::kOther;
+}
+
+SystemCallInfo ClassifyOpen(std::uint64_t path_address, std::uint64_t flags) {
+  return {.kind = CallKind::kFileOperation,
+          .path_addresses = {path_address},
+          .may_create_file = (flags & O_CREAT) != 0};
+}
+
+SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
+  // A worker thread of io_uring has no user stack, and the other registers of its creator.
+  if (call.stack_pointer == 0) return {.kind = CallKind::kOpaqueSubmit, .is_io_uring_thread = true};
+  switch (call.number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_preadv2:
+      return {.kind = CallKind::kOther, .read = ParseReadArguments(thread_id, call)};
+    case SYS_write:
+      return {.size = call.arguments[2]};
+    case SYS_writev:
+      return {.size = ReadVectorSize(thread_id, call)};
+    case SYS_pwrite64:
+      return {.may_move_file_offset = false, .size = call.arguments[2]};
+    case SYS_pwritev:
+      return {.may_move_file_offset = false, .size = ReadVectorSize(thread_id, call)};
+    case SYS_sendfile:
+    case SYS_splice:
+    case SYS_copy_file_range:
+      return {.may_read_into_kernel = true};
+    case SYS_execve:
+    case SYS_execveat:
+    case SYS_finit_module:
+      return {.kind = CallKind::kOther, .may_read_into_kernel = true};
+    case SYS_pwritev2: {
+      const bool moves_offset = static_cast<off_t>(call.arguments[3]) == -1;
+      return {ClassifyWriteFlags(call.arguments[5]), moves_offset, ReadVectorSize(thread_id, call)};
+    }
+    case SYS_io_submit: {
+      const std::vector<iocb> blocks = ReadControlBlocks(thread_id, call);
+      return {.kind = ClassifySubmission(blocks),
+              .may_move_file_offset = false,
+              .size = ReadWriteSize(thread_id, blocks),
+              .block_list_address = call.arguments[2],
+              .block_count = call.arguments[1]};
+    }
+    case SYS_io_uring_enter:
+      return {.kind = CallKind::kOpaqueSubmit, .repeats_after_eagain = true};
+    case SYS_ftruncate:
+      return {CallKind::kTruncate};
+    case SYS_fcntl:
+      return {.kind = ClassifyFcntlCommand(static_cast<int>(call.arguments[1])),
+              .lock_address = call.arguments[2]};
+#ifdef SYS_rename
+    case SYS_rename:
+      return {.kind = CallKind::kRename, .path_addresses = {call.arguments[0], call.arguments[1]}};
+#endif
+#ifdef SYS_renameat
+    case SYS_renameat:
+#endif
+    case SYS_renameat2:
+      return {.kind = CallKind::kRename, .path_addresses = {call.arguments[1], call.arguments[3]}};
+#ifdef SYS_open  // Newer architectures have only the calls that take a directory.
+    case SYS_open:
+      return ClassifyOpen(call.arguments[0], call.arguments[1]);
+    case SYS_creat:
+      return ClassifyOpen(call.arguments[0], O_CREAT);
+    case SYS_link:
+    case SYS_mkdir:
+    case SYS_rmdir:
+    case SYS_symlink:
+    case SYS_unlink:
+#endif
+    case SYS_linkat:
+    case SYS_mkdirat:
+    case SYS_symlinkat:
+    case SYS_unlinkat:
+      return {CallKind::kNameChange};
+    case SYS_openat:
+      return ClassifyOpen(call.arguments[1], call.arguments[2]);
+#ifdef SYS_access
+    case SYS_access:
+#endif
+    case SYS_openat2:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_truncate:
+      return {CallKind::kFileOperation};
+    default:
+      return {CallKind::kOther};
+  }
+}
+
+}  // namespace
+
+SystemCallInfo ReadSystemCall(pid_t thread_id) {
+  const std::string path = fmt::format("/proc/{}/syscall", thread_id);
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> text{};
+  if (::read(file.get(), text.data(), text.size() - 1) <= 0) return {CallKind::kUnreadable};
+  if (std::string_view(text.data()).starts_with("running")) return {CallKind::kRunning};
+  return ClassifySystemCall(thread_id, ParseSystemCall(text.data()));
+}
+
+std::vector<ReadArguments> ListReads(pid_t thread_id, const SystemCallInfo& call) {
+  if (call.read) return {*call.read};
+  constexpr std::uint64_t kMaxBlockCount = 1 << 17;  // Twice the default of fs.aio-max-nr.
+  std::vector<void*> addresses(std::min(call.block_count, kMaxBlockCount));
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  void* const list_address = reinterpret_cast<void*>(call.block_list_address);
+  // Like io_submit, the read ends early at an unmapped page.
+  ReadMemory(thread_id, {{list_address, addresses.size() * sizeof(void*)}}, addresses);
+  std::vector<ReadArguments> reads;
+  for (void* address : addresses) {
+    std::vector<iocb> blocks(1);
+    if (!ReadMemory(thread_id, {{address, sizeof(iocb)}}, blocks)) continue;
+    const iocb& block = blocks[0];
+    const bool is_vectored = block.aio_lio_opcode == IOCB_CMD_PREADV;
+    if (!is_vectored && block.aio_lio_opcode != IOCB_CMD_PREAD) continue;
+    const SystemCall equivalent{static_cast<std::uint64_t>(is_vectored ? SYS_preadv : SYS_pread64),
+                                {block.aio_fildes, block.aio_buf, block.aio_nbytes,
+                                 static_cast<std::uint64_t>(block.aio_offset)}};
+    reads.push_back(ParseReadArguments(thread_id, equivalent));
+  }
+  return reads;
+}
+
+std::vector<iovec> ReadBufferList(pid_t thread_id, std::uint64_t address, std::uint64_t count) {
+  return ReadVector(thread_id, {SYS_readv, {0, address, count}});
+}
+
+std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address) {
+  std::vector<char> text(PATH_MAX);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  const iovec source{reinterpret_cast<void*>(address), text.size() - 1};
+  // The read ends early at an unmapped page.
+  ReadMemory(thread_id, {source}, text);
+  return text.data();
+}
+
+std::optional<int> ReadLockWhence(pid_t thread_id, const SystemCallInfo& call) {
+  std::vector<struct flock> ranges(1);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  const iovec source{reinterpret_cast<void*>(call.lock_address), sizeof(struct flock)};
+  if (!ReadMemory(thread_id, {source}, ranges)) return std::nullopt;
+  return ranges[0].l_whence;
+}
+
+}  // namespace stripeflow::mount

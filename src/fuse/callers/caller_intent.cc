@@ -1,0 +1,74 @@
+#include "fuse/callers/caller_intent.h"
+
+#include <thread>
+
+#include "base/run_on_executor.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kCallPollInterval = 10us;
+
+Task<SystemCallInfo> PollSystemCall(Shard& shard, pid_t thread_id) {
+  return RunOnExecutor(shard.loop(), shard.executor(), [thread_id] {
+    std::this_thread::sleep_for(kCallPollInterval);
+    return ReadSystemCall(thread_id);
+  });
+}
+
+}  // namespace
+
+// The thread waits for its reply, but may not sleep yet.
+Task<SystemCallInfo> WaitForSystemCall(Shard& shard, pid_t thread_id) {
+  SystemCallInfo call{CallKind::kRunning};
+  while (call.kind == CallKind::kRunning) call = co_await PollSystemCall(shard, thread_id);
+  co_return call;
+}
+
+Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id) {
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  co_return call.kind;
+}
+
+Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& call) {
+  FileNode& node = *handle.node;
+  KernelSize& kernel_size = node.kernel_size;
+  const Extent extent = call.GetKernelExtent();
+  const bool has_flag = (call.flags & O_APPEND) != 0;
+  call.offset = extent.offset;
+  if (call.is_copy || (!has_flag && !kernel_size.MayBeInodeSize(extent.offset))) co_return;
+  const bool is_inflated_offset = kernel_size.IsInflatedOffset(extent.offset);
+  call.system_call = co_await WaitForSystemCall(shard, thread_id);
+  switch (call.system_call.kind) {
+    case CallKind::kWrite:
+      break;
+    case CallKind::kAppend:
+      call.flags |= O_APPEND;
+      break;
+    case CallKind::kNoAppend:
+      call.flags &= ~O_APPEND;
+      break;
+    default:
+      if (is_inflated_offset) call.flags |= O_APPEND;
+      call.may_be_append = true;
+  }
+  // Later appends then leave the right file offset.
+  if ((call.flags & O_APPEND) != 0 && call.system_call.may_move_file_offset) {
+    kernel_size.ForbidInflation();
+  }
+}
+
+Task<Result<bool>> ResolveTruncate(Shard& shard, Handle& handle, pid_t thread_id,
+                                   std::uint64_t size) {
+  FileNode& node = *handle.node;
+  if (!node.kernel_size.MayBeInodeSize(size)) co_return true;
+  const CallKind kind = co_await FindCallKind(shard, thread_id);
+  if (kind == CallKind::kTruncate) co_return true;
+  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
+  if (size == node.queried_size()) co_return false;
+  co_await node.kernel_size.PrepareRetry();
+  co_return MakeError(ESTALE, "the truncate to size={} by pid={} may be the kernel's own", size,
+                      thread_id);
+}
+
+}  // namespace stripeflow::mount

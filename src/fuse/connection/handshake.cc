@@ -1,0 +1,114 @@
+#include "fuse/connection/handshake.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+
+#include "base/bytes.h"
+#include "base/text_file.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// The version of libfuse 3.10, whose structures every later libfuse also uses.
+constexpr std::uint32_t kMinorVersion = 31;
+// The protocol of Linux 6.18. Linux 6.12 still has the lock in fuse_flush.
+constexpr std::uint32_t kLocklessFlushMinorVersion = 45;
+constexpr std::size_t kDefaultPageLimit = 256;
+// Larger requests would mainly add memory.
+constexpr std::size_t kMaxRequestSize = 16 * kMiB;
+// Of the requests for the page cache. Past this count the kernel reads ahead less. It must not
+// queue them, since those that wait for one server would block all others, and all releases.
+constexpr std::uint16_t kCongestionRequestCount = 192;
+// Without HANDLE_KILLPRIV, the kernel would clear privilege bits by setting a whole, older mode.
+// Left out: ATOMIC_O_TRUNC, so that the kernel sends setattr;
+// READDIRPLUS, whose attributes would expire at once; and ASYNC_DIO, with which the requests of
+// libaio and io_uring outlive the inode's lock and their process, and never move the file offset.
+constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_EXPLICIT_INVAL_DATA | FUSE_BIG_WRITES |
+                                    FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES | FUSE_PARALLEL_DIROPS |
+                                    FUSE_POSIX_LOCKS | FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT;
+// FUSE_DIRECT_IO_ALLOW_MMAP. Before the protocol of Linux 6.9 it serializes all writes to a file.
+constexpr std::uint32_t kAllowMmapFlag2 = 1 << 4;
+constexpr std::uint32_t kMappingMinorVersion = 40;
+// FUSE_PASSTHROUGH, and the field max_stack_depth, which follows flags2.
+constexpr std::uint32_t kPassthroughFlag2 = 1 << 5;
+constexpr std::uint32_t kMaxStackDepth = 1;
+constexpr std::size_t kMaxStackDepthOffset =
+    offsetof(fuse_init_out, flags2) + sizeof(std::uint32_t);
+
+// Linux 6.13 made the limit configurable.
+std::size_t ReadPageLimit() {
+  const Result<std::string> text = ReadTextFile("/proc/sys/fs/fuse/max_pages_limit");
+  return text.ok() ? std::strtoul(text->c_str(), nullptr, 10) : kDefaultPageLimit;
+}
+
+}  // namespace
+
+Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_passthrough) {
+  const int descriptor = fuse_session_fd(session);
+  struct {
+    fuse_in_header header;
+    fuse_init_in body;
+    std::byte spare[FUSE_MIN_READ_BUFFER];
+  } request{};
+  const ssize_t request_size = ::read(descriptor, &request, sizeof(request));
+  if (request_size < 0) return MakeSystemError("read FUSE_INIT");
+  if (request.header.opcode != FUSE_INIT || request.body.major != FUSE_KERNEL_VERSION) {
+    return MakeError(EPROTO, "the kernel sent opcode={} with FUSE version={}",
+                     request.header.opcode, request.body.major);
+  }
+
+  const std::uint32_t kernel_minor_version = request.body.minor;
+  const auto page_size = static_cast<std::size_t>(::getpagesize());
+  // A buffer that is not aligned needs one more page.
+  const std::size_t page_count = std::min(ReadPageLimit(), kMaxRequestSize / page_size + 1);
+  const std::size_t max_size = page_count * page_size;
+  struct {
+    fuse_out_header header;
+    fuse_init_out body;
+  } reply{{.len = sizeof(reply), .unique = request.header.unique},
+          {.major = FUSE_KERNEL_VERSION,
+           .minor = kMinorVersion,
+           .max_readahead = request.body.max_readahead,
+           .flags = request.body.flags & kFeatures,
+           .max_background = UINT16_MAX,
+           .congestion_threshold = kCongestionRequestCount,
+           .max_write = static_cast<std::uint32_t>(max_size),
+           .time_gran = 1,
+           .max_pages = static_cast<std::uint16_t>(page_count),
+           .flags2 = kernel_minor_version >= kMappingMinorVersion ? kAllowMmapFlag2 : 0}};
+  if (requests_passthrough) {
+    reply.body.flags2 |= request.body.flags2 & kPassthroughFlag2;
+    std::memcpy(reinterpret_cast<std::byte*>(&reply.body) + kMaxStackDepthOffset, &kMaxStackDepth,
+                sizeof(kMaxStackDepth));
+  }
+  if (::write(descriptor, &reply, sizeof(reply)) < 0) return MakeSystemError("answer FUSE_INIT");
+
+  // libfuse serves nothing before it has seen this request. The kernel ignores its second reply.
+  const fuse_buf buffer{.size = static_cast<std::size_t>(request_size), .mem = &request};
+  fuse_session_process_buf(session, &buffer);
+  return KernelProperties{max_size, kernel_minor_version < kLocklessFlushMinorVersion,
+                          kernel_minor_version >= kMappingMinorVersion};
+}
+
+Result<dev_t> ReadDeviceNumber(const std::string& path) {
+  struct statx root {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) {
+    return MakeSystemError(fmt::format("statx of {}", path));
+  }
+  return makedev(root.stx_dev_major, root.stx_dev_minor);
+}
+
+bool IsAborted(int fuse_descriptor) {
+  pollfd event{.fd = fuse_descriptor};
+  return ::poll(&event, 1, 0) > 0;
+}
+
+}  // namespace stripeflow::mount

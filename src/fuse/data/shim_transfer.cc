@@ -1,0 +1,166 @@
+#include "fuse/data/shim_transfer.h"
+
+#include <sys/stat.h>
+
+#include "base/scope_exit.h"
+#include "client/call.h"
+#include "fuse/access/privilege_bits.h"
+#include "fuse/data/write_routing.h"
+#include "fuse/mount.h"
+#include "fuse/operations/quota_operations.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// Under write-behind, smaller writes go to the mount's buffer.
+constexpr std::size_t kWriteBehindSizeLimit = 512 * kKiB;
+constexpr std::size_t kMinAssistedSize = 4 * kMiB;
+// With more, the shards alone keep the CPUs busy, and use them better than helpers do.
+constexpr std::size_t kMaxIdleTransferCount = 2;
+
+struct Transfer {
+  bool is_write() const { return (message.flags & kTransferWrites) != 0; }
+  Extent extent() const { return {message.offset, message.size}; }
+  MutableByteView data() const { return lease->buffer()->data().first(message.size); }
+
+  std::uint64_t handle_id = 0;
+  TransferMessage message;
+  std::optional<SharedBufferTable::Lease> lease;
+  // It is large and few others are running, so it uses the helper threads of the file's shard.
+  bool uses_helpers = false;
+  SessionId session = 0;  // Of the file's locks.
+  QuotaReservation reservation;
+};
+
+bool IsServable(const Handle& handle, const Transfer& transfer) {
+  const TransferMessage& message = transfer.message;
+  const int access_mode = handle.flags & O_ACCMODE;
+  if (message.file_id != handle.node->id ||
+      (access_mode != O_RDWR && access_mode != (transfer.is_write() ? O_WRONLY : O_RDONLY)) ||
+      message.size == 0 || message.size > transfer.lease->buffer()->data().size() ||
+      message.offset > kMaxFileSize - message.size) {
+    return false;
+  }
+  // Only the kernel's own call first writes back what a mapping has stored in its range.
+  if (!handle.node->page_copies.is_empty()) return false;
+  // Only the kernel knows whether the caller's write must clear these bits.
+  return !transfer.is_write() || (handle.node->permissions().mode & (S_ISUID | S_ISGID)) == 0;
+}
+
+// Without `size` the transfer is refused.
+Status ReplyTransfer(Shard& shard, Request& request, Transfer& transfer,
+                     std::optional<std::uint64_t> size) {
+  // The process may use the buffer again as soon as it has the reply.
+  transfer.lease.reset();
+  TransferMessage& message = transfer.message;
+  message.state = size ? TransferState::kDone : TransferState::kRefused;
+  message.transferred_size = size.value_or(0);
+  LoadAmount load{.request_count = 1};
+  (transfer.is_write() ? load.written_byte_count : load.read_byte_count) = size.value_or(0);
+  shard.mount().loads().Record(request.caller(), load);
+  request.Reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+  return {};
+}
+
+// Counts `transfer` for the helper threads until the result is destroyed.
+auto BeginAssistance(ClusterLink& link, const Transfer& transfer) {
+  const std::uint64_t size = transfer.uses_helpers ? transfer.message.size : 0;
+  link.helpers().BeginTransfer(size);
+  return ScopeExit([&link, size] { link.helpers().EndTransfer(size); });
+}
+
+Task<Status> ReadIntoBuffer(Shard& shard, Request& request, EngineFilePtr file, Transfer transfer) {
+  const auto assistance = BeginAssistance(shard.link(), transfer);
+  request.SetProgressTime({file, &file->progress_time});
+  std::vector<ReadExtent> extents = {{transfer.message.offset, transfer.data()}};
+  SF_CO_ASSIGN_OR_RETURN(
+      const std::uint64_t size,
+      co_await shard.link().engine().Read(file, std::move(extents), shard.link().GetDeadline()));
+  co_return ReplyTransfer(shard, request, transfer, size);
+}
+
+Task<Status> FinishWrite(Shard& shard, Request& request, Transfer transfer) {
+  FileNode& node = *shard.files().GetHandle(transfer.handle_id).node;
+  node.RecordWrite(transfer.extent().end());
+  if (MayHavePrivilegeBits(node) && LacksFsetidCapability(request))
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
+  co_await node.backing.RaiseSize();
+  co_await node.kernel_size.PrepareIoctlWriteReply(transfer.extent());
+  co_return ReplyTransfer(shard, request, transfer, transfer.message.size);
+}
+
+Task<Status> WriteFromBuffer(Shard& shard, Request& request, EngineFilePtr file,
+                             Transfer transfer) {
+  const auto assistance = BeginAssistance(shard.link(), transfer);
+  request.SetProgressTime({file, &file->progress_time});
+  std::vector<WriteExtent> extents = {{transfer.message.offset, transfer.data()}};
+  const Status status = co_await shard.link().WriteUnderLocks(
+      transfer.session, file, std::move(extents), BufferAccess::kShared);
+  // An ioctl does not name its lock owner. So any lock on the file fences the transfer, and once
+  // one may be lost, the kernel's request decides.
+  if (!status.ok() && transfer.session != 0 &&
+      shard.link().session().GetExpiry(transfer.session) <= shard.loop().Now()) {
+    co_return ReplyTransfer(shard, request, transfer, std::nullopt);
+  }
+  SF_CO_RETURN_IF_ERROR(status);
+  Shard& owner = shard.mount().GetShard(transfer.message.file_id);
+  co_return co_await ContinueOn(owner, shard, request, FinishWrite, std::move(transfer));
+}
+
+Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
+  Handle& handle = shard.files().GetHandle(transfer.handle_id);
+  FileNode& node = *handle.node;
+  const Extent extent = transfer.extent();
+  SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
+  Result<QuotaReservation> charge = co_await ChargeSize(shard, node, extent.end());
+  // The kernel's requests then write the part that fits.
+  if (charge.status().code() == EDQUOT)
+    co_return ReplyTransfer(shard, request, transfer, std::nullopt);
+  SF_CO_ASSIGN_OR_RETURN(transfer.reservation, std::move(charge));
+  if (handle.may_buffer() && (transfer.message.flags & kTransferIsSynchronous) == 0 &&
+      extent.size < kWriteBehindSizeLimit) {
+    if (node.lock_holders.FindEarliestSession(shard.link().session()) != 0) {
+      co_return ReplyTransfer(shard, request, transfer, std::nullopt);
+    }
+    const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
+    SF_CO_ASSIGN_OR_RETURN(
+        const bool is_buffered,
+        co_await node.write_behind.Add(extent.offset, transfer.data(), /*session=*/0, writer,
+                                       transfer.reservation));
+    if (is_buffered) co_return co_await FinishWrite(shard, request, std::move(transfer));
+  }
+  co_await node.write_behind.Drain();
+  transfer.session = node.lock_holders.FindEarliestSession(shard.link().session());
+  TransferPath path{&shard, node.file};
+  if (transfer.session == 0 && !transfer.uses_helpers) {
+    path = IsSmallWrite(node.layout, extent.size) ? node.small_writes.ChoosePath(shard, node)
+                                                  : handle.transfer_path;
+  }
+  co_return co_await ContinueOn(*path.shard, shard, request, WriteFromBuffer, path.file,
+                                std::move(transfer));
+}
+
+}  // namespace
+
+Task<Status> ServeTransfer(Shard& shard, Request& request, std::uint64_t handle_id,
+                           TransferMessage message) {
+  request.SetDeferredSignals(message.deferred_signals);
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  SharedBufferTable& buffers = shard.mount().shared_buffers();
+  Result<SharedBufferTable::Lease> lease = buffers.Acquire(request.caller().uid, message.buffer_id);
+  SF_CO_RETURN_IF_ERROR(lease);
+  Transfer transfer{handle_id, message, std::move(*lease)};
+  if (!IsServable(handle, transfer))
+    co_return ReplyTransfer(shard, request, transfer, std::nullopt);
+  transfer.uses_helpers =
+      message.size >= kMinAssistedSize && buffers.lease_count() <= kMaxIdleTransferCount;
+  if (transfer.is_write()) co_return co_await StartWrite(shard, request, std::move(transfer));
+  WriteBehindBuffer& write_behind = handle.node->write_behind;
+  if (message.offset < write_behind.GetEndOffset()) co_await write_behind.Drain();
+  const TransferPath path =
+      transfer.uses_helpers ? TransferPath{&shard, handle.node->file} : handle.transfer_path;
+  co_return co_await ContinueOn(*path.shard, shard, request, ReadIntoBuffer, path.file,
+                                std::move(transfer));
+}
+
+}  // namespace stripeflow::mount

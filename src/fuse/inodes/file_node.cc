@@ -1,0 +1,182 @@
+#include "fuse/inodes/file_node.h"
+
+#include <algorithm>
+
+#include "base/scope_exit.h"
+#include "client/call.h"
+#include "fuse/callers/caller.h"
+#include "protocol/write_time.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// How long a size query waits for another one.
+constexpr Duration kMaxQueryDelay = 250ms;
+
+}  // namespace
+
+FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBudget& budget,
+                   const FileInfo& info, EngineFilePtr engine_file)
+    : id(info.id),
+      layout(info.layout),
+      file(std::move(engine_file)),
+      pages(kernel, id),
+      kernel_size(kernel, id, last_known_size, pages),
+      backing(kernel, id, last_known_size),
+      appender(link, id, file, kernel_size),
+      fragmented_write_back_mutex(link.loop(), 1),
+      truncate_mutex(link.loop(), 1),
+      write_behind(link, budget, file),
+      link_(link),
+      last_info_(info),
+      permissions_(Permissions::FromFile(info)),
+      attribute_mutex_(link.loop(), 1),
+      query_ended_(link.loop()) {
+  file->mode_change_time = std::make_shared<std::atomic<TimePoint>>(TimePoint::min());
+}
+
+EngineFilePtr FileNode::OpenEngineFile() const {
+  EngineFilePtr other = *ClientEngine::OpenFile({id, layout});
+  other->mode_change_time = file->mode_change_time;
+  return other;
+}
+
+Task<Status> FileNode::QuerySize(TimePoint deadline) {
+  // The thousands of opens of a shared file would each ask every server. Any query that starts
+  // after this call did can answer it.
+  const std::uint64_t earlier_query_count = query_count_;
+  const TimePoint call_time = link_.loop().Now();
+  const TimePoint wait_deadline = call_time + std::min((deadline - call_time) / 2, kMaxQueryDelay);
+  while (!written_ends_.empty() && link_.loop().Now() < wait_deadline) {
+    co_await query_ended_.WaitUntil(wait_deadline);
+    if (last_finished_query_ > earlier_query_count) co_return Status();
+  }
+  const std::uint64_t query_number = ++query_count_;
+  const std::uint64_t& written_end = written_ends_[query_number];
+  const ScopeExit end_query([&] {
+    written_ends_.erase(query_number);
+    query_ended_.NotifyAll();
+  });
+  const TimePoint start_time = link_.loop().Now();
+  // Taken first, because a batch may finish after the servers have answered.
+  const std::uint64_t buffered_end = write_behind.GetEndOffset();
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await link_.engine().WatchSize(file, deadline));
+  if (query_number > last_finished_query_) {
+    if (query_number > unwatched_query_count_) kernel_size.RecordKnownSize();
+    query_start_time_ = start_time;
+    last_finished_query_ = query_number;
+    queried_size_ = std::max(size, buffered_end);
+    queried_data_size_ = queried_size_ - (buffered_end != 0 ? 0 : std::min(size, file->hole_size));
+    last_known_size = std::max(queried_size_, written_end);
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> FileNode::LowerKernelSize(KernelSize& inode_size) {
+  const ExactSizeToken token = GetExactSizeToken();
+  SF_CO_RETURN_IF_ERROR(co_await QuerySize(link_.GetDeadline()));
+  co_return co_await inode_size.LowerSize();
+}
+
+Task<> FileNode::CorrectSize() {
+  co_await backing.CorrectSize();
+  co_await kernel_size.CorrectSize();
+}
+
+Task<> FileNode::InflateForUnknownSize() {
+  if (backing.NeedsSizeUpdates()) co_await backing.kernel_size().InflateForUnknownSize();
+  co_await kernel_size.InflateForUnknownSize();
+}
+
+Task<> FileNode::InflateForLostWatch() {
+  if (backing.NeedsSizeUpdates()) co_await backing.kernel_size().InflateForLostWatch();
+  co_await kernel_size.InflateForLostWatch();
+}
+
+Task<> FileNode::WriteBackStores(Extent extent) {
+  if (backing.is_mapped() && MayHaveStores()) co_await backing.WriteBack(extent);
+}
+
+void FileNode::RecordWrite(std::uint64_t end_offset) {
+  for (auto& [query_number, end] : written_ends_) end = std::max(end, end_offset);
+  last_known_size = std::max(last_known_size, end_offset);
+  last_write_time_ = link_.loop().Now();
+  last_write_unix_time_ns_ = link_.meta().clock().GetUnixTimeNs();
+}
+
+Task<> FileNode::WaitUntilVisible() {
+  co_await write_behind.Drain();
+  co_await link_.engine().WaitForWatchers(id);
+}
+
+void FileNode::RecordFirstOpen() {
+  watch.size_time = query_start_time_;
+  watch.page_time = link_.loop().Now();
+}
+
+std::uint64_t FileNode::ChooseLookupSize() const {
+  if (open_count != 0 || kernel_size.StaysInflated()) return kernel_size.size();
+  return std::min(last_known_size, kernel_size.size());
+}
+
+void FileNode::ApplyWriteTimes(std::int64_t buffered_time_ns, FileInfo& info) const {
+  ApplyLoggedWriteTime(file->write_time_ns, info);
+  if (buffered_time_ns != 0) ApplyWriteTime(buffered_time_ns, info);
+}
+
+Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
+                                               SetAttributesRequest request) {
+  // A buffered write would log a later time.
+  if (request.modification_time_ns) co_await write_behind.Drain();
+  const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
+  Result<FileInfo> info = co_await link_.SetAttributes(caller, request, permissions_);
+  if (info.ok()) UpdatePermissions(*info);
+  co_return info;
+}
+
+bool FileNode::UpdatePermissions(const FileInfo& info) {
+  if (info.permission_version >= permissions_.version) last_info_ = info;
+  if (info.permission_version <= permissions_.version) return false;
+  permissions_ = Permissions::FromFile(info);
+  have_permissions_changed_ = true;
+  return true;
+}
+
+bool FileNode::MayModeBeOutdated() const { return file->mode_change_time->load() > mode_time_; }
+
+bool FileNode::MayKernelLackPermissions() const {
+  // A node without a lookup replaces an evicted one, which may have seen any change.
+  return permissions_.version != 0 && (!was_looked_up || have_permissions_changed_);
+}
+
+Task<> FileNode::RefreshKernelPermissions() {
+  const std::uint64_t version = permissions_.version;
+  if (!MayKernelLackPermissions() || refreshed_permission_version_ == version) co_return;
+  const bool is_refreshed = co_await kernel_size.RefreshAttributes();
+  has_permission_refresh_failed_ |= !is_refreshed;
+  refreshed_permission_version_ = version;
+}
+
+Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
+  if (permissions_.version == 0) return {};
+  const bool is_refreshed = caller.pid == 0 && !has_permission_refresh_failed_ &&
+                            refreshed_permission_version_ == permissions_.version;
+  return CheckOpen(caller, permissions_, flags,
+                   /*accepts_unknown_caller=*/is_refreshed || !MayKernelLackPermissions());
+}
+
+Status Handle::TakeWriteBackFailure() {
+  if (known_write_back_failure == node->write_back_failure) return {};
+  known_write_back_failure = node->write_back_failure;
+  return *known_write_back_failure;
+}
+
+BufferedWriter Handle::IdentifyWriter(pid_t thread_id) {
+  if (std::exchange(last_writer_thread_id, thread_id) != thread_id) {
+    last_writer_process_id = ReadProcessId(thread_id);
+  }
+  return {id, last_writer_process_id, job.is_ambiguous ? JobConnections() : job.connections};
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,184 @@
+#include "fuse/inodes/kernel_inode.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/fuse.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <future>
+#include <tuple>
+
+#include "base/file_descriptor.h"
+#include "fuse/detached_thread.h"
+#include "fuse/inodes/inflated_size.h"
+#include "mount_protocol/private_descriptors.h"
+#include "mount_protocol/process_tree.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr int kMaxQueryCount = 100;
+// A path walk may wait for the lock of the root directory, whose holder may wait for the caller.
+constexpr std::chrono::seconds kRefreshTimeout(30);
+
+// Sends `body`, followed by `unreadable_size` bytes at a null pointer. Returns errno or 0.
+template <typename Body>
+int SendNotification(int descriptor, fuse_notify_code code, Body body,
+                     std::uint32_t unreadable_size = 0) {
+  fuse_out_header header{.len = static_cast<std::uint32_t>(sizeof(header) + sizeof(body)),
+                         .error = code};
+  header.len += unreadable_size;
+  const std::array<iovec, 3> parts = {
+      {{&header, sizeof(header)}, {&body, sizeof(body)}, {nullptr, unreadable_size}}};
+  // Not writev, in which a sanitizer would report the null pointer.
+  return ::syscall(SYS_writev, descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
+}
+
+std::optional<struct statx> QueryAttributes(int descriptor, int flags) {
+  struct statx attributes {};
+  if (::statx(descriptor, "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes) != 0) {
+    return std::nullopt;
+  }
+  return attributes;
+}
+
+// Each write that completes makes the kernel discard a reply.
+bool QueryUntilApplied(int descriptor) {
+  const auto get_fields = [](const struct statx& attributes) {
+    return std::tuple(attributes.stx_size, attributes.stx_mode, attributes.stx_uid,
+                      attributes.stx_gid, attributes.stx_nlink == 0);
+  };
+  for (int attempt = 0; attempt < kMaxQueryCount; ++attempt) {
+    const std::optional<struct statx> reply = QueryAttributes(descriptor, AT_STATX_FORCE_SYNC);
+    if (!reply) return false;
+    const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
+    if (cached && get_fields(*cached) == get_fields(*reply)) return true;
+  }
+  return false;
+}
+
+// The result is invalid unless `path` leads to `file`.
+FileDescriptor OpenVerifiedFile(const std::string& path, int flags, FileIdentity file) {
+  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC));
+  const std::optional<struct statx> found = QueryAttributes(descriptor.get(), AT_STATX_DONT_SYNC);
+  if (!found ||
+      FileIdentity{makedev(found->stx_dev_major, found->stx_dev_minor), found->stx_ino} != file)
+    return {};
+  return descriptor;
+}
+
+// Returns an O_PATH descriptor of `file` if `thread_id` has it open. That makes no request.
+FileDescriptor ReopenThreadFile(pid_t thread_id, FileIdentity file) {
+  const std::string directory = fmt::format("/proc/{}/fd", thread_id);
+  std::error_code error;
+  for (const int number : ListNumbers(directory, error)) {
+    FileDescriptor descriptor =
+        OpenVerifiedFile(fmt::format("{}/{}", directory, number), O_PATH, file);
+    if (descriptor.is_valid()) return descriptor;
+  }
+  return {};
+}
+
+// The result is false at the host's thread limit.
+std::future<bool> StartThread(std::packaged_task<bool()> task) {
+  std::future<bool> result = task.get_future();
+  if (StartDetachedThread(std::move(task))) return result;
+  return std::async(std::launch::deferred, [] { return false; });
+}
+
+}  // namespace
+
+bool CacheHiddenDirectory(const KernelConnection& connection) {
+  return StartThread(std::packaged_task<bool()>([&path = connection.hidden_directory] {
+           return IsolateDescriptors() && FileDescriptor(::open(path.c_str(), O_PATH)).is_valid();
+         }))
+      .get();
+}
+
+bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1, 0); }
+
+bool KernelInode::RaiseInflatedSize(std::uint64_t size) const {
+  // Each RaiseSize leaves an empty page in the cache.
+  return DiscardPages(kInflationSize - 1, kInflationStepCount * kInflationStep) && RaiseSize(size);
+}
+
+bool KernelInode::DiscardPages(std::uint64_t offset, std::uint64_t size) const {
+  return Invalidate(static_cast<std::int64_t>(offset), static_cast<std::int64_t>(size));
+}
+
+bool KernelInode::RaiseSize(std::uint64_t size) const {
+  if (size == 0) return true;
+  // FUSE_NOTIFY_STORE extends the inode before it copies its data, of which it needs one byte. That
+  // byte is unreadable, so that no cached page changes.
+  const fuse_notify_store_out store{.nodeid = file_, .offset = size - 1, .size = 1};
+  return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size) == EFAULT;
+}
+
+bool KernelInode::Refresh(std::optional<std::uint64_t> sufficient_size) const {
+  const auto refresh = [sufficient_size](int descriptor) {
+    const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
+    return (cached && cached->stx_size == sufficient_size) || QueryUntilApplied(descriptor);
+  };
+  return RunOnFile(refresh, /*has_timeout=*/true);
+}
+
+std::optional<std::uint64_t> KernelInode::ReadSize() const {
+  const auto size = std::make_shared<std::uint64_t>();
+  const auto read_size = [size](int descriptor) {
+    const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
+    if (cached) *size = cached->stx_size;
+    return cached.has_value();
+  };
+  return RunOnFile(read_size, /*has_timeout=*/true) ? std::optional(*size) : std::nullopt;
+}
+
+bool KernelInode::RunBarrier() const {
+  // Unlike the other ways to a setattr request, it needs no permission.
+  const auto keep_owner = [](int descriptor) {
+    return ::fchownat(descriptor, "", -1, -1, AT_EMPTY_PATH) == 0;
+  };
+  return RunOnFile(keep_owner, /*has_timeout=*/false);
+}
+
+bool KernelInode::WriteBackPages(Extent extent) const {
+  const auto write_back = [extent](int descriptor) {
+    if (extent.size == 0) {
+      ::fdatasync(descriptor);
+    } else {
+      // A direct read writes back its range before it fails for the null buffer. Before Linux 6.16,
+      // sync_file_range would not wait for the replies.
+      ::syscall(SYS_pread64, descriptor, nullptr, extent.size, extent.offset);
+    }
+    return true;
+  };
+  return RunOnFile(write_back, /*has_timeout=*/false, O_RDONLY);
+}
+
+bool KernelInode::Invalidate(std::int64_t offset, std::int64_t size) const {
+  const fuse_notify_inval_inode_out range{.ino = file_, .off = offset, .len = size};
+  return SendNotification(connection_.descriptor, FUSE_NOTIFY_INVAL_INODE, range) == 0;
+}
+
+bool KernelInode::RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout,
+                            int open_flags) const {
+  std::future<bool> result = StartThread(std::packaged_task<bool()>(
+      [path = fmt::format("{}/{}", connection_.hidden_directory, file_),
+       identity = FileIdentity{connection_.device, file_}, thread_id = opener_thread_id_,
+       action = std::move(action), open_flags] {
+        // If this process is killed, a thread that waits for the mount ends only when the FUSE
+        // device is closed. So that thread must not hold it open.
+        if (!IsolateDescriptors()) return false;
+        FileDescriptor file = OpenVerifiedFile(path, open_flags | O_NOFOLLOW, identity);
+        if (!file.is_valid() && open_flags == O_PATH) file = ReopenThreadFile(thread_id, identity);
+        return file.is_valid() && action(file.get());
+      }));
+  if (has_timeout && result.wait_for(kRefreshTimeout) == std::future_status::timeout) return false;
+  return result.get();
+}
+
+}  // namespace stripeflow::mount

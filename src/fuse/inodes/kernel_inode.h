@@ -1,0 +1,87 @@
+#pragma once
+
+#include <fcntl.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/event_loop.h"
+#include "base/executor.h"
+#include "protocol/layout.h"
+
+namespace stripeflow::mount {
+
+class BackingConnection;
+
+// The kernel's side of a mount.
+struct KernelConnection {
+  int descriptor = -1;            // Of /dev/fuse.
+  dev_t device = 0;               // The st_dev of the mount's files.
+  std::string hidden_directory;   // The absolute path: see fuse/connection/hidden_directory.h.
+  bool flush_takes_lock = false;  // For these two, see KernelProperties.
+  bool has_shared_mappings = false;
+  BackingConnection* backing = nullptr;
+};
+
+// What the mount can do to the kernel from one shard.
+struct KernelAccess {
+  EventLoop& loop;
+  Executor& executor;
+  const KernelConnection& connection;
+};
+
+// Makes the kernel cache the name of the hidden directory. That lookup needs the lock of the root
+// directory, which a create holds while it may wait for one of the functions below.
+bool CacheHiddenDirectory(const KernelConnection& connection);
+
+// Changes the kernel's inode of one file. Except for the first two, these functions may block on
+// requests to the mount, so they must not run on a shard. `connection` must outlive them.
+class KernelInode {
+ public:
+  // `opener_thread_id` is a thread that may have the file open, or 0.
+  KernelInode(const KernelConnection& connection, FileId file, pid_t opener_thread_id = 0)
+      : connection_(connection), file_(file), opener_thread_id_(opener_thread_id) {}
+
+  // Makes the kernel ignore the attributes in replies to the lookup and getattr requests that it
+  // has issued so far.
+  bool DiscardPendingReplies() const;
+  // Does the same, and then RaiseSize. It locks only pages at inflated offsets, and no shard serves
+  // reads of those.
+  bool RaiseInflatedSize(std::uint64_t size) const;
+
+  // Discards the pending replies, and drops the cached pages from `offset` on. A `size` of 0 stands
+  // for all of them.
+  bool DiscardPages(std::uint64_t offset, std::uint64_t size = 0) const;
+  // Sets the size to `size`, unless it is larger already. Also works during a truncate.
+  bool RaiseSize(std::uint64_t size) const;
+
+  // The next four make system calls on the file, through the hidden directory. If the mount
+  // point no longer leads to this mount, they need a descriptor of `opener_thread_id`.
+
+  // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
+  // already.
+  bool Refresh(std::optional<std::uint64_t> sufficient_size) const;
+  // Waits for no page.
+  std::optional<std::uint64_t> ReadSize() const;
+  // Makes the kernel send a setattr request that changes nothing. The kernel holds the inode's lock
+  // exclusively for it, and never discards its reply.
+  bool RunBarrier() const;
+  // Writes back the dirty pages of `extent` in a backing inode, or all of them for a size of 0.
+  // Returns false if it could not try.
+  bool WriteBackPages(Extent extent) const;
+
+ private:
+  bool Invalidate(std::int64_t offset, std::int64_t size) const;
+  // Runs `action` on a new thread, with a descriptor of the file that has `open_flags`.
+  bool RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout,
+                 int open_flags = O_PATH) const;
+
+  const KernelConnection& connection_;
+  FileId file_;
+  pid_t opener_thread_id_;
+};
+
+}  // namespace stripeflow::mount

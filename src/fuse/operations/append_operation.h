@@ -1,0 +1,19 @@
+#pragma once
+
+#include "fuse/operations/data_operations.h"
+
+namespace stripeflow::mount {
+
+// Appends `call.data` and sets `call.offset`. `session` holds the writer's own locks, or is 0.
+//
+// The kernel computes the file offset after an append from `call.kernel_offset`, and no reply can
+// change that. If it is not the end of the file, this corrects the inode and returns kRestartError,
+// with which the request must fail. If the call cannot be restarted, an inflated offset gives
+// ESTALE.
+Task<Status> Append(Shard& shard, Request& request, FileNode& node, WriteCall& call,
+                    SessionId session);
+// For a call with `may_be_append`. If its range has data, it fails in the same two ways.
+Task<Status> WritePossibleAppend(Shard& shard, Request& request, FileNode& node,
+                                 const WriteCall& call, SessionId session);
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,325 @@
+#include "fuse/operations/attribute_operations.h"
+
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "base/unix_time.h"
+#include "fuse/access/privilege_bits.h"
+#include "fuse/callers/caller_intent.h"
+#include "fuse/connection/hidden_directory.h"
+#include "fuse/mount.h"
+#include "fuse/names/moved_directories.h"
+#include "fuse/operations/data_operations.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr std::uint64_t kStatBlockSize = 512;
+constexpr std::size_t kPreferredTransferSize = kMiB;
+constexpr Duration kLookupResultLifetime = 10ms;
+// A dirty page of the truncated inode waits for the reply.
+constexpr Duration kTruncateDiscardTimeout = 1s;
+
+void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size) {
+  const fuse_entry_param entry = MakeEntry(info, size);
+  request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
+}
+
+// These three are for a directory or a symbolic link.
+fuse_entry_param MakeEntryWithoutData(Mount& mount, const FileInfo& info) {
+  fuse_entry_param entry = MakeEntry(info, 0);
+  // Until the kernel has the directory's new name, each path walk must ask again.
+  if (mount.kernel_directories().HasOutdatedName(info)) entry.attr_timeout = 0;
+  return entry;
+}
+
+void ReplyAttributesWithoutData(Shard& shard, Request& request, FileInfo info) {
+  shard.mount().directories().PrepareReply(info, shard.loop().Now());
+  const fuse_entry_param entry = MakeEntryWithoutData(shard.mount(), info);
+  request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
+}
+
+void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
+  Mount& mount = shard.mount();
+  mount.directories().PrepareReply(info, shard.loop().Now());
+  if (mount.directories().TakeHiddenChange(info.id)) {
+    // This also expires the attributes, so the permission check asks for them again.
+    KernelInode(mount.connection(), info.id).DiscardPendingReplies();
+  }
+  const fuse_entry_param entry = MakeEntryWithoutData(mount, info);
+  request.Reply(fuse_reply_entry, &entry);
+}
+
+Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info,
+                               TimePoint start_time) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  node->RecordModeQuery(start_time);
+  node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
+  // The kernel refuses to link an inode with a link count of 0, and may discard this reply.
+  if (node->has_lost_link && (node->open_count != 0 || node->kernel_size.StaysInflated()))
+    co_await node->kernel_size.RefreshAttributes();
+  co_await node->kernel_size.WaitUntilIdle();
+  const std::uint64_t size = node->ChooseLookupSize();
+  const fuse_entry_param entry = MakeEntry(info, size);
+  node->kernel_size.PrepareAttributeReply(size);
+  request.Reply(fuse_reply_entry, &entry);
+  node->last_lookup.reset();
+  node->was_looked_up = true;
+  // While the file is not open here, a thread reaches it only through a path. So its next getattr
+  // belongs to this system call, or follows a newer lookup.
+  if (node->open_count == 0) SaveLookupResult(shard, request, *node, {info});
+  co_return Status();
+}
+
+std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& request, FileNode& node) {
+  if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return std::nullopt;
+  LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
+  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry) {
+    return std::nullopt;
+  }
+  return lookup;
+}
+
+// Also updates the node's queried size.
+Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, FileNode& node) {
+  const TimePoint deadline = shard.link().GetDeadline();
+  if (std::optional<LookupResult> saved = TakeLookupResult(shard, request, node)) {
+    if (!saved->is_new_file || node.NeedsSizeWatch())
+      SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
+    node.ApplyWriteTimes(/*buffered_time_ns=*/0, saved->info);
+    co_return saved->info;
+  }
+  const std::int64_t write_time_ns = node.GetBufferedWriteTime();
+  Task<Result<FileInfo>> lookup = shard.link().LookUpFile(node.id);
+  lookup.Start();
+  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
+  if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
+  node.ApplyWriteTimes(write_time_ns, info);
+  co_return info;
+}
+
+Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
+                                  bool is_for_seek) {
+  KernelSize& kernel_size = node->kernel_size;
+  if (is_for_seek) kernel_size.RecordInodeLock();
+  const bool may_deflate = is_for_seek || kernel_size.writer_count() == 0;
+  const FileNode::ExactSizeToken token = may_deflate ? node->GetExactSizeToken() : nullptr;
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
+  if (request.caller().pid == 0) co_await node->RefreshKernelPermissions();
+  co_await node->backing.CorrectSize();
+  const std::uint64_t size = node->queried_size();
+  fuse_entry_param entry = MakeEntry(info, size);
+  // tar takes a file without blocks for one hole, and does not read it.
+  const std::uint64_t data_size = std::max(node->queried_data_size(), std::min(size, kBlockSize));
+  entry.attr.st_blocks = DivideRoundingUp(data_size, kStatBlockSize);
+  if (is_for_seek) {
+    SF_CO_RETURN_IF_ERROR(co_await kernel_size.PrepareSeek(request.caller().pid));
+  } else if (node->open_count == 0) {
+    co_await kernel_size.RaiseSize();
+  } else {
+    if (may_deflate && kernel_size.NeedsDeflation()) co_await kernel_size.LowerSize();
+    co_await kernel_size.CorrectSize();
+  }
+  kernel_size.PrepareAttributeReply(size);
+  request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
+  co_return Status();
+}
+
+// Lets a program open or truncate a damaged file whose size is lost. Other calls get `failure`.
+Task<Status> ReplyWithoutSize(Shard& shard, Request& request, FileNode& node, Status failure) {
+  const CallKind kind = co_await FindCallKind(shard, request.caller().pid);
+  if (kind != CallKind::kFileOperation) co_return failure;
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(node.id));
+  if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
+  // With a smaller inode, the kernel would end some reads without a request.
+  co_await node.kernel_size.InflateForUnknownSize();
+  if (!node.kernel_size.is_inflated()) co_return failure;
+  ReplyAttributes(request, info, node.kernel_size.size());
+  co_return Status();
+}
+
+// Without `uid` and `gid`, the request is from chown(-1, -1), or precedes an unprivileged change of
+// the data, which clears the privilege bits by itself.
+Task<Result<FileInfo>> ApplyChown(Shard& shard, const Request& request,
+                                  SetAttributesRequest update) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await shard.link().LookUpFile(update.file));
+  if (!update.uid && !update.gid && !CheckOwner(DescribeCaller(request.caller()), info).ok())
+    co_return info;
+  co_return co_await ChangeOwner(shard, request, info, update.uid, update.gid);
+}
+
+Task<Result<FileInfo>> ApplyUpdate(Shard& shard, const Request& request,
+                                   SetAttributesRequest update) {
+  if (!update.mode && !update.access_time_ns && !update.modification_time_ns)
+    co_return co_await ApplyChown(shard, request, update);
+  const std::shared_ptr<FileNode> node = shard.files().Find(update.file);
+  if (node) co_return co_await node->SetAttributes(request.caller(), update);
+  co_return co_await shard.link().SetAttributes(request.caller(), update, std::nullopt);
+}
+
+SetAttributesRequest MakeUpdate(FileId id, const struct stat& attributes, int fields,
+                                std::int64_t now_ns) {
+  constexpr int kNowFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
+  SetAttributesRequest update{.file = id, .has_current_times = (fields & kNowFields) != 0};
+  if ((fields & FUSE_SET_ATTR_MODE) != 0) update.mode = attributes.st_mode & ALLPERMS;
+  if ((fields & FUSE_SET_ATTR_UID) != 0) update.uid = attributes.st_uid;
+  if ((fields & FUSE_SET_ATTR_GID) != 0) update.gid = attributes.st_gid;
+  if ((fields & FUSE_SET_ATTR_ATIME) != 0) {
+    const bool is_now = (fields & FUSE_SET_ATTR_ATIME_NOW) != 0;
+    update.access_time_ns = is_now ? now_ns : ToNanoseconds(attributes.st_atim);
+  }
+  if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
+    const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
+    update.modification_time_ns = is_now ? now_ns : ToNanoseconds(attributes.st_mtim);
+  }
+  return update;
+}
+
+Task<Status> DiscardTruncatedPages(std::shared_ptr<FileNode> node, std::uint64_t size) {
+  co_await node->pages.Discard({size, 0});
+  co_return Status();
+}
+
+// A truncate sets the modification time by itself.
+Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesRequest update,
+                              std::uint64_t size, std::uint64_t handle_id) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node,
+                         co_await shard.files().Load(update.file));
+  if (handle_id == 0) SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), O_WRONLY));
+  SF_CO_RETURN_IF_ERROR(co_await Truncate(shard, request, node, size, handle_id));
+  const bool has_update = update.mode || update.uid || update.gid;
+  Task<Result<FileInfo>> task = has_update ? node->SetAttributes(request.caller(), update)
+                                           : shard.link().LookUpFile(node->id);
+  const FileNode::ExactSizeToken token =
+      node->kernel_size.writer_count() == 0 ? node->GetExactSizeToken() : nullptr;
+  Task<Status> query = node->QuerySize(shard.link().GetDeadline());
+  query.Start();
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await task);
+  std::ignore = co_await query;
+  // The kernel drops no page if another host restores the previous size before the reply.
+  if (node->pages.may_be_cached()) {
+    const Promise<Status> discard = shard.RunDetached(DiscardTruncatedPages(node, size));
+    std::ignore = co_await discard.WaitUntil(shard.loop().Now() + kTruncateDiscardTimeout);
+  }
+  node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
+  const std::uint64_t inode_size =
+      co_await node->kernel_size.PrepareTruncateReply(request.caller().pid);
+  ReplyAttributes(request, info, inode_size);
+  co_return Status();
+}
+
+}  // namespace
+
+mode_t ToTypeBits(FileType type) {
+  if (type == FileType::kDirectory) return S_IFDIR;
+  return type == FileType::kSymlink ? S_IFLNK : S_IFREG;
+}
+
+fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
+  fuse_entry_param entry{.ino = info.id};
+  struct stat& attributes = entry.attr;
+  attributes.st_ino = info.id;
+  attributes.st_mode = ToTypeBits(info.type) | info.mode;
+  // 1 tells tools such as find that the link count of a directory is not maintained.
+  attributes.st_nlink =
+      info.parent != 0 || info.type == FileType::kDirectory ? 1 + info.other_link_count : 0;
+  attributes.st_uid = info.uid;
+  attributes.st_gid = info.gid;
+  attributes.st_size = info.type == FileType::kSymlink ? info.symlink_target.size() : size;
+  attributes.st_blocks = DivideRoundingUp(size, kStatBlockSize);
+  attributes.st_blksize = kPreferredTransferSize;
+  attributes.st_atim = ToTimespec(info.access_time_ns);
+  attributes.st_mtim = ToTimespec(info.modification_time_ns);
+  attributes.st_ctim = ToTimespec(info.change_time_ns);
+  // Every lookup refreshes a directory's attributes. This only spares the second request that the
+  // permission check of the same path walk would make.
+  if (info.type == FileType::kDirectory) {
+    entry.attr_timeout = std::chrono::duration<double>(kDirectoryAttributeTimeout).count();
+  }
+  return entry;
+}
+
+void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, LookupResult result) {
+  result.thread_id = request.caller().pid;
+  result.open_count = node.open_count;
+  result.expiry = shard.loop().Now() + kLookupResultLifetime;
+  if (result.thread_id != 0) node.last_lookup = std::move(result);
+}
+
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time) {
+  if (info.type == FileType::kRegular) {
+    shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info, start_time);
+  } else {
+    ReplyEntryWithoutData(shard, request, info);
+  }
+}
+
+Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
+  const TimePoint now = shard.loop().Now();
+  std::optional<FileInfo> directory = shard.mount().hints().FindDirectory(id, now);
+  if (directory && !shard.mount().kernel_directories().HasOutdatedName(*directory)) {
+    shard.mount().directories().PrepareReply(*directory, now);
+    const fuse_entry_param entry = MakeEntry(*directory, 0);
+    // Without a timeout, so that the kernel does not extend their validity.
+    request.Reply(fuse_reply_attr, &entry.attr, 0.0);
+    co_return Status();
+  }
+  std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (!node) {
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
+    if (info.type != FileType::kRegular) {
+      co_await UpdateKernelName(shard, info, request.caller().pid, now);
+      ReplyAttributesWithoutData(shard, request, info);
+      co_return Status();
+    }
+    SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
+  }
+  const Status status = co_await GetRegularAttributes(shard, request, node, is_for_seek);
+  if (status.code() != EIO) co_return status;
+  co_return co_await ReplyWithoutSize(shard, request, *node, status);
+}
+
+Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
+                           int fields, std::uint64_t handle_id) {
+  shard.mount().hints().ForgetDirectory(id);
+  const SetAttributesRequest update =
+      MakeUpdate(id, attributes, fields, shard.link().meta().clock().GetUnixTimeNs());
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    co_return co_await TruncateAndReply(shard, request, update, attributes.st_size, handle_id);
+  }
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await ApplyUpdate(shard, request, update));
+  if (info.type != FileType::kRegular) {
+    ReplyAttributesWithoutData(shard, request, info);
+    co_return Status();
+  }
+  std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (!node) {
+    // It was evicted since the lookup.
+    SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
+  }
+  node->UpdatePermissions(info);
+  node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
+  const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
+  ReplyAttributes(request, info, size);
+  co_return Status();
+}
+
+Task<Status> GetFileSystemStatus(Shard& shard, Request& request) {
+  const SpaceStatus space = co_await shard.space_monitor().GetSpace();
+  struct statvfs status {};
+  status.f_bsize = kPreferredTransferSize;
+  status.f_frsize = kBlockSize;
+  status.f_blocks = space.capacity_bytes / kBlockSize;
+  status.f_bfree =
+      (space.capacity_bytes - std::min(space.used_bytes, space.capacity_bytes)) / kBlockSize;
+  status.f_bavail = space.available_bytes / kBlockSize;
+  status.f_files = shard.space_monitor().metadata_space().GetFileCapacity();
+  status.f_ffree = status.f_favail = shard.space_monitor().metadata_space().GetFreeFileCount();
+  status.f_namemax = kMaxNameSize;
+  request.Reply(fuse_reply_statfs, &status);
+  co_return Status();
+}
+
+}  // namespace stripeflow::mount

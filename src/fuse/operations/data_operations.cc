@@ -1,0 +1,289 @@
+#include "fuse/operations/data_operations.h"
+
+#include "client/write/mode_change.h"
+#include "fuse/access/privilege_bits.h"
+#include "fuse/callers/call_restart.h"
+#include "fuse/callers/caller_intent.h"
+#include "fuse/data/write_routing.h"
+#include "fuse/mount.h"
+#include "fuse/operations/append_operation.h"
+#include "fuse/operations/page_operations.h"
+#include "fuse/operations/quota_operations.h"
+#include "fuse/pages/read_reply.h"
+
+namespace stripeflow::mount {
+namespace {
+
+bool MayBuffer(const Handle& handle, const WriteCall& call) {
+  // The request of a copy lacks the descriptor's flags.
+  return handle.job.uses_write_behind && !call.is_copy && !call.may_be_append &&
+         (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0;
+}
+
+// Returns the session that holds the locks of `accessor`, or 0. Fails if they are lost.
+Task<Result<SessionId>> VerifyLocks(Shard& shard, const Request& request, const FileNode& node,
+                                    Accessor accessor) {
+  accessor.thread_id = request.caller().pid;
+  const SessionId session = node.lock_holders.FindSession(accessor, shard.link().session());
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().VerifyLocks(session));
+  co_return session;
+}
+
+// Sets `transfer`, or replies to a continuation, whose refusal is no failure of the caller's job.
+Task<Status> ApplyRingGuard(Shard& shard, Request& request, Handle& handle, Extent extent,
+                            bool is_write, RingUse use, RingOffsetGuard::TransferPtr& transfer) {
+  std::shared_ptr<RingOffsetGuard>& guard = handle.ring_guards[is_write ? 1 : 0];
+  if (!guard) guard = std::make_shared<RingOffsetGuard>(is_write);
+  Result<RingOffsetGuard::TransferPtr> admitted =
+      co_await guard->AdmitRequest(shard, request.caller().pid, handle.node->id, extent, use);
+  if (admitted.ok()) transfer = std::move(*admitted);
+  if (admitted.status().code() == RingOffsetGuard::kContinuationError) request.ReplyStatus(EIO);
+  co_return admitted.status();
+}
+
+// Serves the writes that need the file's own shard. Returns false for the others.
+Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handle,
+                                   WriteCall& call) {
+  FileNode& node = *handle.node;
+  SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
+  auto charge = (call.flags & O_APPEND) != 0
+                    ? ChargeAppend(shard, node, call.data.size())
+                    : ChargeSize(shard, node, call.offset + call.data.size());
+  SF_CO_ASSIGN_OR_RETURN(call.reservation, co_await charge);
+  SF_CO_ASSIGN_OR_RETURN(const SessionId session,
+                         co_await VerifyLocks(shard, request, node, call.accessor));
+  if (call.clears_privileges && MayHavePrivilegeBits(node))
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
+  co_await node.WriteBackStores({call.offset, call.data.size()});
+  if (MayBuffer(handle, call)) {
+    const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
+    SF_CO_ASSIGN_OR_RETURN(
+        const bool is_buffered,
+        co_await node.write_behind.Add(call.offset, call.data, session, writer, call.reservation));
+    if (is_buffered) co_return true;
+  }
+  co_await node.write_behind.Drain();
+  if ((call.flags & O_APPEND) != 0) {
+    SF_CO_RETURN_IF_ERROR(co_await Append(shard, request, node, call, session));
+    co_return true;
+  }
+  if (call.may_be_append) {
+    SF_CO_RETURN_IF_ERROR(co_await WritePossibleAppend(shard, request, node, call, session));
+    co_return true;
+  }
+  if (session == 0) co_return false;
+  std::vector<WriteExtent> extents = {{call.offset, call.data}};
+  SF_CO_RETURN_IF_ERROR(
+      co_await shard.link().WriteUnderLocks(session, node.file, std::move(extents)));
+  co_return true;
+}
+
+// After a copy, the kernel drops the target's pages with the stores to their other bytes. With this
+// reply it sends ordinary writes instead.
+bool RefuseCopyIfMappable(Request& request, const FileNode& node, const WriteCall& call) {
+  if (call.is_copy && node.read_write_count != 0 && !node.backing.is_attached())
+    request.ReplyStatus(EOPNOTSUPP);
+  return !request.is_pending();
+}
+
+Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
+  Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  if (status.code() == kRestartError) {
+    request.ReplyStatus(call.system_call.repeats_after_eagain ? EAGAIN : kRestartError);
+    co_return Status();
+  }
+  SF_CO_RETURN_IF_ERROR(status);
+  handle.node->RecordWrite(call.offset + call.data.size());
+  if (call.MayBeAppend()) handle.node->kernel_size.RecordAppendRequest(call.data.size());
+  // This write's own acknowledgements may be the first to report a change of mode.
+  if (call.clears_privileges && MayHavePrivilegeBits(*handle.node))
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, *handle.node));
+  const auto append_end =
+      call.MayBeAppend() ? std::optional(call.GetKernelExtent().end()) : std::nullopt;
+  const Extent extent{call.offset, call.data.size()};
+  co_await handle.node->backing.RaiseSize();
+  co_await handle.node->kernel_size.PrepareWriteReply(extent, append_end);
+  if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
+  if (call.is_copy) handle.node->kernel_size.RecordCopyReply();
+  shard.mount().loads().Record(request.caller(), {.written_byte_count = call.data.size()});
+  RingOffsetGuard::FinishTransfer(std::move(call.ring_transfer), call.data.size());
+  request.Reply(fuse_reply_write, call.data.size());
+  co_return Status();
+}
+
+Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, WriteCall call,
+                           Shard* owner) {
+  std::vector<WriteExtent> extents = {{call.offset, call.data}};
+  const Status status = co_await shard.link().engine().Write(
+      file, std::move(extents), shard.link().GetDeadline(), BufferAccess::kExclusive);
+  co_return co_await ContinueOn(*owner, shard, request, FinishWrite, std::move(call), status);
+}
+
+Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, ReadCall call) {
+  const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
+  const Result<ByteView> data = co_await ReadData(shard.link(), file, call.extent, buffer.get());
+  SF_CO_RETURN_IF_ERROR(data);
+  if (auto block = shard.link().engine().GetLeasedBytes(file, call.extent.end())) {
+    shard.mount().leased_blocks().Store(call.file, call.accessor.handle_id, {&shard, file},
+                                        std::move(*block));
+  }
+  shard.mount().loads().Record(request.caller(), {.read_byte_count = data->size()});
+  co_return co_await ReplyToRead(shard, request, call, *data);
+}
+
+// Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.
+template <typename Method, typename... Arguments>
+Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
+                        std::uint64_t handle_id, Method method, std::uint64_t size,
+                        Arguments... arguments) {
+  node.kernel_size.RecordInodeLock();
+  const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
+  shard.files().RevokeWindows(node.id);
+  co_await node.write_behind.Drain();
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
+                         co_await ChargeSize(shard, node, size));
+  const Accessor accessor{.handle_id = handle_id};
+  SF_CO_ASSIGN_OR_RETURN(const SessionId session,
+                         co_await VerifyLocks(shard, request, node, accessor));
+  // A call by path has just looked the mode up.
+  const bool may_have_bits =
+      handle_id != 0 || client::GetPrivilegeBits(node.permissions().mode) != 0;
+  if (may_have_bits && LacksFsetidCapability(request))
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
+  ClusterLink& link = shard.link();
+  Task<Status> change = (link.engine().*method)(link.FenceFile(session, node.file), size,
+                                                link.GetDeadline(), arguments...);
+  co_return ConvertFenceError(co_await change);
+}
+
+Task<Status> TruncateBackingFile(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t size,
+                                 [[maybe_unused]] std::shared_ptr<const void> token) {
+  // Another host may have extended the file since the truncate.
+  std::ignore = co_await node->QuerySize(shard.link().GetDeadline());
+  co_await node->backing.Truncate(size);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<> DrainBeforeRead(FileNode& node, Extent extent) {
+  // A buffered write changes no byte past its end.
+  if (extent.offset < node.write_behind.GetEndOffset()) co_await node.write_behind.Drain();
+}
+
+Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent extent,
+                                std::byte* buffer) {
+  std::vector<ReadExtent> extents = {{extent.offset, {buffer, extent.size}}};
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await link.engine().Read(file, std::move(extents), link.GetDeadline(),
+                                                     BufferAccess::kExclusive));
+  co_return ByteView(buffer, size);
+}
+
+Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
+  const std::size_t max_size = shard.mount().buffers().max_transfer_size();
+  if (call.extent.size > max_size) {
+    co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, max_size);
+  }
+  Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  if (call.fills_page_cache())
+    co_return co_await ReadPages(shard, request, handle.node, call.extent,
+                                 /*is_backing_read=*/false);
+  if (call.ring_use != RingUse::kNone) {
+    SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.extent,
+                                                  /*is_write=*/false, call.ring_use,
+                                                  call.ring_transfer));
+  }
+  co_await handle.node->WriteBackStores(call.extent);
+  co_await DrainBeforeRead(*handle.node, call.extent);
+  const TransferPath path = handle.transfer_path;
+  co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file,
+                                std::move(call));
+}
+
+Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
+                  FileId target, WriteCall write) {
+  FileNode& node = *shard.files().GetHandle(source_handle_id).node;
+  source.size = std::min(source.size, shard.mount().buffers().max_transfer_size());
+  write.buffer = shard.mount().buffers().Acquire();
+  co_await node.WriteBackStores(source);
+  co_await DrainBeforeRead(node, source);
+  const Result<ByteView> data =
+      co_await ReadData(shard.link(), node.file, source, write.buffer.get());
+  SF_CO_RETURN_IF_ERROR(data);
+  write.data = *data;
+  write.clears_privileges = LacksFsetidCapability(request);
+  if (write.data.empty()) {
+    request.Reply(fuse_reply_write, 0);
+  } else {
+    request.SetIoCall({"write", target, write.accessor.handle_id});
+    shard.mount().GetShard(target).Submit(std::move(request), Write, std::move(write));
+  }
+  co_return Status();
+}
+
+Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
+  Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  handle.node->kernel_size.RecordInodeLock();
+  if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
+  call.token = handle.node->kernel_size.BeginWrite();
+  co_await ResolveWrite(shard, handle, request.caller().pid, call);
+  // The kernel computes the offset of an append again for each attempt.
+  if (call.ring_use != RingUse::kNone && (call.flags & O_APPEND) == 0) {
+    SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.GetKernelExtent(),
+                                                  /*is_write=*/true, call.ring_use,
+                                                  call.ring_transfer));
+  }
+  if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
+  const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
+  if (!is_written.ok() || *is_written) {
+    co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());
+  }
+  const TransferPath path = IsSmallWrite(handle.node->layout, call.data.size())
+                                ? handle.node->small_writes.ChoosePath(shard, *handle.node)
+                                : handle.transfer_path;
+  co_return co_await ContinueOn(*path.shard, shard, request, TransferWrite, path.file,
+                                std::move(call), &shard);
+}
+
+Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,
+                      Extent extent) {
+  if (mode != 0) co_return MakeError(EOPNOTSUPP, "fallocate mode={:#x} is not supported", mode);
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  FileNode& node = *handle.node;
+  const Status status =
+      co_await ChangeSize(shard, request, node, handle_id, &ClientEngine::Extend, extent.end());
+  if (status.ok()) {
+    node.RecordWrite(extent.end());
+    co_await node.backing.Extend();
+    // No page has changed. A read that holds one cannot lower the inode before this reply.
+    co_await node.kernel_size.PrepareWriteReply(/*extent=*/std::nullopt);
+  }
+  co_return status;
+}
+
+Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<FileNode> node,
+                      std::uint64_t size, std::uint64_t handle_id) {
+  if (handle_id != 0) {
+    Handle& handle = shard.files().GetHandle(handle_id);
+    SF_CO_ASSIGN_OR_RETURN(const bool is_requested,
+                           co_await ResolveTruncate(shard, handle, request.caller().pid, size));
+    if (!is_requested) {
+      node->RecordWrite(size);
+      co_return Status();
+    }
+  }
+  const std::shared_ptr<const void> token = node->truncate_token;
+  // It also waits for the write-backs that have not seen the token.
+  co_await node->WriteBackStores({});
+  Semaphore::Permit permit = co_await node->truncate_mutex.Acquire();
+  SF_CO_RETURN_IF_ERROR(co_await ChangeSize(shard, request, *node, handle_id,
+                                            &ClientEngine::Truncate, size, request.caller().uid));
+  node->last_known_size = size;
+  permit.reset();
+  if (!node->backing.NeedsSizeUpdates()) co_return Status();
+  const Promise<Status> done = shard.RunDetached(TruncateBackingFile(shard, node, size, token));
+  co_return co_await done.Wait();
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "fuse/callers/call_kind.h"
+#include "fuse/connection/request_reader.h"
+#include "fuse/shard.h"
+
+namespace stripeflow::mount {
+
+struct ReadCall {
+  // Only a direct read names a lock owner.
+  bool fills_page_cache() const { return accessor.owner == 0; }
+
+  FileId file = 0;
+  Accessor accessor;
+  Extent extent;
+  RingUse ring_use = RingUse::kNone;
+  RingOffsetGuard::TransferPtr ring_transfer;
+};
+
+struct WriteCall {
+  Extent GetKernelExtent() const { return {kernel_offset, data.size()}; }
+  bool MayBeAppend() const { return may_be_append || (flags & O_APPEND) != 0; }
+
+  Accessor accessor;
+  std::uint64_t kernel_offset = 0;
+  std::uint64_t offset = 0;    // In the file. ResolveWrite sets it.
+  ByteView data;               // Inside `buffer`.
+  int flags = 0;               // The descriptor's current status flags.
+  SystemCallInfo system_call;  // ResolveWrite sets it if the request may be an append.
+  bool is_copy = false;
+  bool may_be_append = false;
+  bool clears_privileges = false;  // The caller lacks CAP_FSETID.
+  RingUse ring_use = RingUse::kNone;
+  RingOffsetGuard::TransferPtr ring_transfer;
+  RequestBufferPool::Buffer buffer;
+  KernelSize::WriteToken token;
+  QuotaReservation reservation;
+};
+
+// Waits for the buffered writes that may change `extent`.
+Task<> DrainBeforeRead(FileNode& node, Extent extent);
+// Returns the part of `buffer` that was filled.
+Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent extent,
+                                std::byte* buffer);
+
+Task<Status> Read(Shard& shard, Request& request, ReadCall call);
+Task<Status> Write(Shard& shard, Request& request, WriteCall call);
+// Serves copy_file_range, which the kernel would otherwise serve from its page cache. It runs on
+// the source's shard and copies at most one buffer. `write` has no data yet.
+Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
+                  FileId target, WriteCall write);
+// Serves fallocate.
+Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,
+                      Extent extent);
+// Part of setattr, so it does not reply. `handle_id` may be 0.
+Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<FileNode> node,
+                      std::uint64_t size, std::uint64_t handle_id);
+
+}  // namespace stripeflow::mount

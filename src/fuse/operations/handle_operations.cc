@@ -1,0 +1,280 @@
+#include "fuse/operations/handle_operations.h"
+
+#include <linux/fuse.h>
+
+#include "base/scope_exit.h"
+#include "fuse/callers/caller.h"
+#include "fuse/mount.h"
+#include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/data_operations.h"
+#include "fuse/operations/lock_operations.h"
+#include "fuse/operations/orphan_operations.h"
+#include "fuse/operations/quota_operations.h"
+#include "mount_protocol/interrupting_signals.h"
+#include "protocol/migration_messages.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// How long close waits for the metadata service. The work continues in the background.
+constexpr Duration kCloseTimeout = 5s;
+// FOPEN_PARALLEL_DIRECT_WRITES of Linux 6.2. Older kernels ignore it.
+constexpr std::uint32_t kParallelDirectWrites = 1 << 6;
+// FOPEN_PASSTHROUGH of Linux 6.9. With FOPEN_DIRECT_IO it applies only to mmap.
+constexpr std::uint32_t kPassthrough = 1 << 7;
+
+// fuse_open_out of Linux 6.9.
+struct OpenReply {
+  std::uint64_t handle_id = 0;
+  std::uint32_t flags = 0;
+  std::uint32_t backing_id = 0;
+};
+
+// A close that takes the inode's lock waits for every write in progress, and every later write
+// waits for it. So it is skipped, unless it has to report buffered writes or release locks.
+bool SkipsFlush(Shard& shard, const Handle& handle, pid_t thread_id) {
+  return shard.mount().connection().flush_takes_lock && !handle.may_buffer() &&
+         !handle.node->lock_holders.NeedsFlush(thread_id);
+}
+
+// Without a backing file, a shared mmap waits for parallel writes while it holds the mmap lock of
+// its process, which one of them may need.
+bool AllowsParallelWrites(const KernelConnection& connection) {
+  return !connection.has_shared_mappings || connection.backing != nullptr;
+}
+
+// libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
+OpenReply MakeOpenReply(Shard& shard, const Handle& handle) {
+  const FileNode& node = *handle.node;
+  const std::uint32_t flags =
+      FOPEN_DIRECT_IO |
+      (AllowsParallelWrites(shard.mount().connection()) ? kParallelDirectWrites : 0) |
+      (handle.skips_flush ? FOPEN_NOFLUSH : 0);
+  if (node.backing.is_attached()) return {handle.id, flags | kPassthrough, node.backing.id()};
+  // A read into a mapping would fill pages that this open has dropped.
+  return {handle.id, flags | (node.MayHaveStores() ? FOPEN_KEEP_CACHE : 0)};
+}
+
+fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
+  const struct stat source = MakeEntry(info, 0).attr;
+  fuse_entry_out entry{.nodeid = info.id};
+  entry.attr.ino = source.st_ino;
+  entry.attr.size = size;
+  entry.attr.atime = source.st_atim.tv_sec;
+  entry.attr.mtime = source.st_mtim.tv_sec;
+  entry.attr.ctime = source.st_ctim.tv_sec;
+  entry.attr.mode = source.st_mode;
+  entry.attr.nlink = source.st_nlink;
+  entry.attr.uid = source.st_uid;
+  entry.attr.gid = source.st_gid;
+  entry.attr.blksize = source.st_blksize;
+  return entry;
+}
+
+Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<FileNode>& node,
+                   int flags, JobSettings job) {
+  job.uses_write_behind |= shard.options().uses_write_behind;
+  Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
+  handle.skips_flush = SkipsFlush(shard, handle, request.caller().pid);
+  if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
+  handle.transfer_path = {&shard, node->file};
+  // One event loop would limit the throughput of a file that many processes share.
+  if (node->open_count > 1) {
+    handle.transfer_path = {&shard.mount().GetShardInRotation(), node->OpenEngineFile()};
+  }
+  return handle;
+}
+
+// Once an interrupted close has returned, its process can be reaped and started again on another
+// mount. So its buffered writes must get no new version from then on (I6).
+Task<> DrainForClose(Request& request, const Handle& handle) {
+  WriteBehindBuffer& buffer = handle.node->write_behind;
+  bool is_drained = false;
+  const ScopeExit discard_if_interrupted([&] {
+    if (is_drained) return;
+    const pid_t process_id = ReadProcessId(request.caller().pid);
+    const std::uint64_t failure_count = buffer.failure_count();
+    buffer.Discard([&](const BufferedWriter& writer) {
+      return writer.handle_id == handle.id &&
+             (writer.process_id == process_id || writer.process_id == 0 || process_id == 0);
+    });
+    if (buffer.failure_count() != failure_count) request.RecordDroppedWrites();
+  });
+  // A killed process loses only writes that are stalled.
+  request.SetInterruptPolicy(InterruptPolicy::kNever);
+  co_await buffer.Drain(/*max_age=*/kInterruptDelay);
+  request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
+  co_await buffer.Drain();
+  is_drained = true;
+}
+
+Task<Status> WriteBackAndUnlock(Shard& shard, std::shared_ptr<FileNode> node,
+                                LockHolders::Key owner) {
+  co_await node->WriteBackStores({});
+  co_return co_await ReleaseClosedLocks(shard, node, owner);
+}
+
+Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t handle_id) {
+  std::vector<Orphan> orphans;
+  if (node->open_count == 0) orphans.swap(node->orphans);
+  for (const LockHolders::Key& owner : node->lock_holders.CloseByHandle(handle_id)) {
+    std::ignore = co_await ReleaseClosedLocks(shard, node, owner);
+  }
+  co_await node->write_behind.Drain();
+  if (node->open_count == 0) co_await node->appender.ReleaseLock();
+  for (Orphan& orphan : orphans) AdoptOrphan(shard, node->id, std::move(orphan));
+  co_return Status();
+}
+
+void CloseHandle(Shard& shard, std::uint64_t handle_id) {
+  const std::shared_ptr<FileNode> node = shard.files().GetHandle(handle_id).node;
+  LeasedBlockTable& leased_blocks = shard.mount().leased_blocks();
+  leased_blocks.Remove(node->id, handle_id);
+  if (shard.files().GetHandle(handle_id).may_buffer())
+    leased_blocks.RemoveBufferingHandle(node->id);
+  shard.files().CloseHandle(handle_id);
+  node->backing.RemoveExpectedOpen(handle_id);
+  if (node->read_write_count == 0) {
+    node->page_copies.Clear();
+    node->mapping_registration.reset();
+    node->has_all_page_copies = false;
+  }
+  if (node->open_count == 0) {
+    if (node->backing.is_mapped()) leased_blocks.RemoveBufferingHandle(node->id);
+    node->backing.Detach();
+  }
+  shard.RunDetached(FinishRelease(shard, node, handle_id));
+}
+
+template <typename Reply>
+void ReplyOrClose(Shard& shard, Request& request, const Handle& handle, const Reply& reply) {
+  if (!request.ReplyBytes(std::as_bytes(std::span(&reply, 1)))) CloseHandle(shard, handle.id);
+}
+
+void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const FileInfo& info,
+                   std::uint64_t size) {
+  const struct {
+    fuse_entry_out entry;
+    OpenReply open;
+  } reply{MakeEntryReply(info, size), MakeOpenReply(shard, handle)};
+  ReplyOrClose(shard, request, handle, reply);
+}
+
+// Opens a file that may have data. `created` is set for a create request.
+Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNode> node, int flags,
+                          JobSettings job, const FileInfo* created) {
+  node->kernel_size.RecordOpener(request.caller().pid, flags);
+  const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
+  const ScopeExit close_if_cancelled([&] {
+    if (request.is_pending()) CloseHandle(shard, handle.id);
+  });
+  if (handle.can_write()) SF_CO_RETURN_IF_ERROR(co_await LoadQuota(shard, node->permissions().uid));
+  SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach());
+  if (handle.can_read() && handle.can_write() && !node->has_all_page_copies) {
+    if (node->backing.is_mapped()) co_await node->pages.Discard({});
+    node->has_all_page_copies = true;
+  }
+  if (node->kernel_size.NeedsDeflation()) {
+    const Result<bool> is_lowered = co_await node->LowerKernelSize(node->kernel_size);
+    if ((flags & O_APPEND) != 0 && is_lowered.status().code() != ESTALE)
+      SF_CO_RETURN_IF_ERROR(is_lowered);
+  }
+  co_await node->kernel_size.PrepareOpen(flags);
+  co_await shard.change_monitor().CoverSizeChange(node);
+  co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
+  if (created == nullptr) {
+    ReplyOrClose(shard, request, handle, MakeOpenReply(shard, handle));
+  } else {
+    const std::uint64_t size = co_await node->kernel_size.PrepareCreateReply(request.caller().pid);
+    ReplyToCreate(shard, request, handle, *created, size);
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
+                         TimePoint start_time) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach());
+  node->kernel_size.RecordOpener(request.caller().pid, flags);
+  const std::uint64_t size = node->kernel_size.PrepareCreate(flags);
+  const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
+  co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
+  node->has_all_page_copies = node->read_write_count != 0;
+  node->watch.size_time = start_time;
+  node->RecordModeQuery(start_time);
+  // The kernel's permission check asks for the attributes before open returns.
+  SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
+  ReplyToCreate(shard, request, handle, info, size);
+  co_return Status();
+}
+
+Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int flags,
+                          JobSettings job) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  // The kernel skips both steps for a file that a create request returns.
+  SF_CO_RETURN_IF_ERROR(CheckOpen(request.caller(), node->permissions(), flags));
+  if ((flags & O_TRUNC) != 0) {
+    const Status status = co_await Truncate(shard, request, node, 0, /*handle_id=*/0);
+    if (status.code() != ESTALE) SF_CO_RETURN_IF_ERROR(status);
+    const CheckNotMigratedRequest check{info.id};
+    if (!status.ok()) SF_CO_RETURN_IF_ERROR(co_await shard.link().CallMeta(check));
+  }
+  co_return co_await OpenAndReply(shard, request, node, flags, std::move(job), &info);
+}
+
+Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSettings job,
+                  bool accepts_deleted) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, co_await shard.files().Load(id));
+  SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), flags));
+  if (node->is_unlinked && node->open_count == 0 && !accepts_deleted) {
+    co_return MakeError(ESTALE, "file={} was removed", id);
+  }
+  co_return co_await OpenAndReply(shard, request, node, flags, std::move(job), nullptr);
+}
+
+Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
+  request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
+  Handle& handle = shard.files().GetHandle(accessor.handle_id);
+  const std::shared_ptr<FileNode> node = handle.node;
+  std::optional<Promise<Status>> unlock;
+  const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
+  if (node->lock_holders.MarkClosed(owner)) {
+    unlock = shard.RunDetached(WriteBackAndUnlock(shard, node, owner));
+  }
+  if (handle.can_write()) {
+    co_await DrainForClose(request, handle);
+    co_await node->WriteBackStores({});
+    co_await shard.link().engine().WaitForWatchers(node->id);
+  }
+  // A barrier would make an unmount fail with EBUSY.
+  co_await node->kernel_size.WaitForBarrier();
+  if (unlock) std::ignore = co_await unlock->WaitUntil(shard.loop().Now() + kCloseTimeout);
+  if (handle.can_write()) SF_CO_RETURN_IF_ERROR(handle.TakeWriteBackFailure());
+  co_return handle.GetBufferedWriteStatus();
+}
+
+Task<Status> Synchronize(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  FileNode& node = *handle.node;
+  const std::uint64_t failure_count = node.write_behind.failure_count();
+  co_await node.WaitUntilVisible();
+  co_return node.write_behind.failure_count() != failure_count ? node.write_behind.last_failure()
+                                                               : handle.GetBufferedWriteStatus();
+}
+
+Task<Status> SynchronizeWithStores(Shard& shard, Request& request, std::uint64_t handle_id) {
+  Handle& handle = shard.files().GetHandle(handle_id);
+  handle.node->kernel_size.RecordInodeLock();
+  co_await handle.node->WriteBackStores({});
+  SF_CO_RETURN_IF_ERROR(handle.TakeWriteBackFailure());
+  co_return co_await Synchronize(shard, request, handle_id);
+}
+
+Task<Status> Release(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {
+  if (--shard.files().GetHandle(handle_id).kernel_file_count == 0) CloseHandle(shard, handle_id);
+  co_return Status();
+}
+
+}  // namespace stripeflow::mount

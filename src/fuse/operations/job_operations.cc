@@ -1,0 +1,98 @@
+#include "fuse/operations/job_operations.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/run_on_executor.h"
+#include "fuse/callers/caller.h"
+#include "fuse/connection/hidden_directory.h"
+#include "fuse/mount.h"
+#include "mount_protocol/system_call.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// Returns the jobs that must hear of the failure of `call`, whoever made it.
+JobConnections FindOpenerJobs(Shard& shard, const IoCall& call) {
+  JobConnections jobs;
+  if (call.kind == IoCallKind::kWriteBack) {
+    // The kernel writes the pages of all mappings through any one of their descriptions.
+    for (const auto& [id, handle] : shard.files().handles()) {
+      if (handle.node->id != call.file || !handle.can_write()) continue;
+      jobs.insert(handle.job.connections.begin(), handle.job.connections.end());
+    }
+  } else if (call.handle_id != 0) {
+    const JobSettings& opener = shard.files().GetHandle(call.handle_id).job;
+    if (!opener.is_ambiguous) jobs = opener.connections;
+  }
+  return jobs;
+}
+
+}  // namespace
+
+Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request) {
+  if (IsMountThread(request.caller().pid)) co_return JobSettings();
+  const auto find = [&jobs = shard.mount().jobs(), caller = request.caller()] {
+    return jobs.FindJobs(caller);
+  };
+  co_return co_await RunOnExecutor(shard.loop(), shard.job_executor(), find);
+}
+
+bool IsJobFailure(const Request& request, const Status& status) {
+  if (status.ok() || !request.io_call()) return false;
+  const int error = ToErrno(status);
+  const IoCallKind kind = request.io_call()->kind;
+  if (kind == IoCallKind::kLock) return error == ENOLCK || error == EIO;
+  if (kind == IoCallKind::kMetadata) {
+    // Other errors, such as EEXIST, are answers that correct programs expect.
+    const bool is_fault = error == EIO || error == ENOSPC || error == EDQUOT || error == EINTR;
+    if (!is_fault || IsMountThread(request.caller().pid)) return false;
+  }
+  // The kernel repeats a call with a path.
+  if (error == ESTALE) return request.io_call()->handle_id != 0;
+  if (error == EINTR && !request.io_call()->has_dropped_writes) {
+    // A killed process gets no result that it could ignore.
+    const std::optional<SignalSet> pending = ReadPendingSignals(request.caller().pid);
+    return !pending || !pending->Contains(SIGKILL);
+  }
+  return error != EOPNOTSUPP && error != EACCES && error != EPERM && error != ENOENT;
+}
+
+Task<Status> ReportJobFailure(Shard& shard, Request& request, Status status) {
+  const IoCall call = request.TakeIoCall();
+  request.SetInterruptPolicy(InterruptPolicy::kNever);
+  const std::shared_ptr<FileNode> node = shard.files().Find(call.file);
+  status = status.WithContext(fmt::format("{} of {} (file={}) by pid={}", call.name,
+                                          node ? node->name : "a file", call.file,
+                                          request.caller().pid));
+  JobFailure failure{.opener_jobs = FindOpenerJobs(shard, call), .description = status.message()};
+  if (call.kind != IoCallKind::kWriteBack) failure.caller = request.caller();
+  if (call.kind != IoCallKind::kClose && call.handle_id != 0) {
+    failure.open_file = {shard.mount().connection().device, call.file};
+  }
+  const auto report = [&jobs = shard.mount().jobs(), failure] {
+    return jobs.ReportFailure(failure);
+  };
+  const Status report_status = co_await RunOnExecutor(shard.loop(), shard.job_executor(), report);
+  if (!report_status.ok()) spdlog::error("{:?}: {}", status.message(), report_status.message());
+  co_return status;
+}
+
+void ReportStopToJobs(Shard& shard) {
+  for (const auto& [id, handle] : shard.files().handles()) {
+    const std::string text = fmt::format("the mount on {} stopped while {} was open",
+                                         shard.options().mount_point, handle.node->name);
+    for (const auto& job : handle.job.connections) {
+      job->Send(JobMessage::Create(JobMessageType::kFailure, text));
+    }
+  }
+}
+
+void ReportCancelledRequest(Shard& shard, const Request& request) {
+  if (!request.is_pending() || !request.io_call() || IsMountThread(request.caller().pid)) return;
+  // This connects to a job that has opened no file yet.
+  std::ignore = shard.mount().jobs().FindJobs(request.caller());
+  // After an abort of the connection the caller may have exited, so its job is unknown.
+  shard.mount().jobs().ReportStop();
+}
+
+}  // namespace stripeflow::mount

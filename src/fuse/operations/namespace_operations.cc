@@ -1,0 +1,174 @@
+#include "fuse/operations/namespace_operations.h"
+
+#include <cstdio>
+
+#include "base/scope_exit.h"
+#include "fuse/mount.h"
+#include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/orphan_operations.h"
+#include "fuse/operations/quota_operations.h"
+
+namespace stripeflow::mount {
+namespace {
+
+Result<FileType> ToFileType(mode_t mode) {
+  if (S_ISREG(mode)) return FileType::kRegular;
+  if (S_ISDIR(mode)) return FileType::kDirectory;
+  if (S_ISLNK(mode)) return FileType::kSymlink;
+  return MakeError(EPERM, "the file type of mode={:o} is not supported", mode);
+}
+
+// A slow reply may be the stored outcome of an earlier copy of the request.
+void SaveDirectory(Shard& shard, const std::optional<FileInfo>& directory, TimePoint start_time) {
+  const TimePoint now = shard.loop().Now();
+  if (directory && now - start_time < kMaxDirectoryAttributeAge) {
+    shard.mount().hints().SaveDirectory(*directory, now);
+  }
+}
+
+// A change that has been sent may apply whatever its caller does, and a program that repeats it
+// after EINTR would get EEXIST or ENOENT.
+void ForbidInterruption(Request& request) {
+  request.SetInterruptPolicy(InterruptPolicy::kFatalSignal);
+}
+
+// Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
+// first, so that opening a file needs no call to the metadata service. Returns that file, or 0.
+template <typename MetaRequest>
+Task<Result<FileId>> RemoveName(Shard& shard, MetaRequest request,
+                                Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest,
+                                                                              TimePoint, FileId*)) {
+  ClusterLink& link = shard.link();
+  Orphan orphan{.pin = link.PinSession()};
+  SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
+  request.orphan_session = orphan.session;
+  const TimePoint start_time = shard.loop().Now();
+  FileId id = 0;
+  auto* adopt = AdoptPossibleOrphan;
+  // It also runs if the call is cancelled, after which the request may still be applied.
+  const ScopeExit post_adoption([&] {
+    if (id == 0) return;
+    Shard& owner = shard.mount().GetShard(id);
+    owner.Post([&owner, adopt, id, orphan] { adopt(owner, id, orphan); });
+  });
+  const Result<RemoveReply> reply = co_await (link.meta().*send)(request, link.GetDeadline(), &id);
+  if (reply.ok() && id != 0 && reply->removed_file == 0) {
+    Shard& owner = shard.mount().GetShard(id);
+    owner.Post([&owner, id] {
+      if (const std::shared_ptr<FileNode> node = owner.files().Find(id)) node->has_lost_link = true;
+    });
+  }
+  if (reply.status().code() != ETIMEDOUT) {
+    id = reply.ok() ? reply->removed_file : 0;
+    adopt = AdoptOrphan;
+  }
+  if (reply.status().code() == kSessionLostError) {
+    link.session().MarkLost(orphan.session);
+    co_return co_await RemoveName(shard, request, send);
+  }
+  SF_CO_RETURN_IF_ERROR(reply);
+  SaveDirectory(shard, reply->directory, start_time);
+  co_return reply->removed_file;
+}
+
+}  // namespace
+
+Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference path, mode_t mode,
+                                  std::string symlink_target) {
+  const fuse_ctx caller = request.caller();
+  SF_CO_ASSIGN_OR_RETURN(const FileType type, ToFileType(mode));
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
+                         co_await ChargeNewFile(shard, caller.uid));
+  const CreateRequest create{
+      .path = std::move(path),
+      .type = type,
+      .mode = mode & ALLPERMS,
+      .uid = caller.uid,
+      .gid = caller.gid,
+      .default_striping = {shard.options().stripe_size, shard.options().stripe_count},
+      .symlink_target = std::move(symlink_target),
+      .caller = DescribeCaller(caller)};
+  ForbidInterruption(request);
+  shard.mount().hints().ForgetDirectory(create.path.base);
+  shard.mount().hints().ForgetLookup(caller.pid);
+  const TimePoint start_time = shard.loop().Now();
+  SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
+  SaveDirectory(shard, reply.directory, start_time);
+  co_return std::move(reply.file);
+}
+
+Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t mode,
+                      std::string symlink_target) {
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info,
+                         co_await CreateFile(shard, request, path, mode, symlink_target));
+  shard.mount().kernel_directories().RecordLookup(path, info);
+  const fuse_entry_param entry = MakeEntry(info, 0);
+  request.Reply(fuse_reply_entry, &entry);
+  co_return Status();
+}
+
+Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path) {
+  shard.mount().hints().ForgetDirectory(path.base);
+  shard.mount().hints().ForgetLookup(request.caller().pid);
+  ForbidInterruption(request);
+  const LinkRequest link{id, std::move(path), DescribeCaller(request.caller())};
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(link));
+  std::uint64_t size = 0;
+  if (info.type == FileType::kRegular) {
+    SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+    // As in setattr, the kernel holds the inode's lock and always stores this size.
+    size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
+  }
+  const fuse_entry_param entry = MakeEntry(info, size);
+  request.Reply(fuse_reply_entry, &entry);
+  co_return Status();
+}
+
+Task<Status> ReadSymlink(Shard& shard, Request& request, FileId id) {
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
+  request.Reply(fuse_reply_readlink, info.symlink_target.c_str());
+  co_return Status();
+}
+
+Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
+  NamespaceHints& hints = shard.mount().hints();
+  hints.ForgetDirectory(path.base);
+  RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
+  remove.expected = hints.TakeLookup(request.caller().pid, remove.path).value_or(EntryVersion());
+  hints.ForgetLookup(request.caller().pid);
+  ForbidInterruption(request);
+  SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, remove, &MetaClient::Remove));
+  co_return Status();
+}
+
+Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path) {
+  shard.mount().hints().ForgetDirectory(path.base);
+  shard.mount().hints().ForgetLookup(request.caller().pid);
+  const RemoveRequest remove{
+      .path = std::move(path), .is_directory = true, .caller = DescribeCaller(request.caller())};
+  ForbidInterruption(request);
+  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
+                         co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
+  shard.mount().kernel_directories().RecordRemoval(remove.path, reply.removed_file);
+  co_return Status();
+}
+
+Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathReference target,
+                    unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    co_return MakeError(EINVAL, "rename flags={:#x} are not supported", flags);
+  }
+  for (const FileId id : {source.base, target.base}) shard.mount().hints().ForgetDirectory(id);
+  shard.mount().hints().ForgetLookup(request.caller().pid);
+  const RenameRequest rename{.source = std::move(source),
+                             .target = std::move(target),
+                             .allows_replace = flags == 0,
+                             .caller = DescribeCaller(request.caller())};
+  ForbidInterruption(request);
+  SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
+                         co_await RemoveName(shard, rename, &MetaClient::Rename));
+  shard.mount().kernel_directories().RecordRename(rename.source, rename.target, removed_id);
+  co_return Status();
+}
+
+}  // namespace stripeflow::mount

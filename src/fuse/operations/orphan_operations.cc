@@ -1,0 +1,62 @@
+#include "fuse/operations/orphan_operations.h"
+
+#include "fuse/mount.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+
+Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {
+  const ReleaseOrphanRequest release{.session = orphan.session, .file = id};
+  // After a failure the file is deleted when the session is closed.
+  const Result<EmptyReply> reply = co_await shard.link().CallMeta(release);
+  co_return reply.status();
+}
+
+Task<> AdoptAfterDelay(Shard& shard, FileId id, Orphan orphan) {
+  co_await SleepFor(shard.loop(), kPollInterval);
+  AdoptOrphan(shard, id, std::move(orphan));
+}
+
+Task<> AdoptOnceUnlinked(Shard& shard, FileId id, Orphan orphan) {
+  const TimePoint deadline = shard.loop().Now() + kMaxMutationRetryTime;
+  while (shard.loop().Now() < deadline || shard.files().open_nodes().contains(id)) {
+    const Result<FileInfo> info = co_await shard.link().LookUpFile(id);
+    if (info.status().code() == ESTALE) co_return;
+    if (info.ok() && info->parent == 0) co_return AdoptOrphan(shard, id, std::move(orphan));
+    co_await SleepFor(shard.loop(), kPollInterval);
+  }
+}
+
+}  // namespace
+
+void AdoptOrphan(Shard& shard, FileId id, Orphan orphan) {
+  const std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (node) node->is_unlinked = true;
+  if (node && node->open_count != 0) {
+    node->orphans.push_back(std::move(orphan));
+  } else if (!shard.mount().retries().TryRelease(id, shard.loop().Now())) {
+    shard.RunUntilShutdown(AdoptAfterDelay(shard, id, std::move(orphan)));
+  } else {
+    // That shard's connection leads to the service that has just removed the name.
+    Shard& sender = shard.mount().GetNamespaceShard();
+    sender.Post([&sender, id, orphan] { sender.RunDetached(ReleaseOrphan(sender, id, orphan)); });
+  }
+}
+
+void AdoptPossibleOrphan(Shard& shard, FileId id, Orphan orphan) {
+  shard.RunUntilShutdown(AdoptOnceUnlinked(shard, id, std::move(orphan)));
+}
+
+Task<Status> DeleteOrphansOfExitedMounts(ClusterLink& link) {
+  const ListSilentSessionsRequest request{.host_process = GetOwnProcessIdentity()};
+  SF_CO_ASSIGN_OR_RETURN(const SilentSessionList list, co_await link.CallMeta(request));
+  for (const SilentSession& session : list.sessions) {
+    const CloseSessionRequest close{session.id};
+    if (HasExited(session.owner)) SF_CO_RETURN_IF_ERROR(co_await link.CallMeta(close));
+  }
+  co_return Status();
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,216 @@
+#include "fuse/operations/path_operations.h"
+
+#include "base/run_on_executor.h"
+#include "base/scope_exit.h"
+#include "fuse/callers/caller_intent.h"
+#include "fuse/mount.h"
+#include "fuse/names/moved_directories.h"
+#include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/handle_operations.h"
+#include "fuse/operations/job_operations.h"
+#include "fuse/operations/namespace_operations.h"
+#include "protocol/migration_messages.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// A lookup must also work while the servers are down.
+constexpr Duration kSizeTimeout = 1s;
+
+bool IsRetrying(Shard& shard, const Request& request) {
+  return shard.mount().retries().IsRetrying(request.caller().pid, shard.loop().Now());
+}
+
+std::optional<FileSnapshot> FindSnapshot(Shard& shard, const Request& request, FileId id) {
+  return shard.mount().retries().FindSnapshot(request.caller().pid, id, shard.loop().Now());
+}
+
+Task<Result<std::uint64_t>> QuerySize(Shard& shard, const FileInfo& info) {
+  if (info.type != FileType::kRegular) co_return std::uint64_t{0};
+  SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr file, ClientEngine::OpenFile({info.id, info.layout}));
+  co_return co_await shard.link().engine().GetSize(file, shard.loop().Now() + kSizeTimeout);
+}
+
+// Returns false if `info` has been deleted, so that its name must be looked up again.
+Task<bool> SaveSnapshot(Shard& shard, const Request& request, const FileInfo& info) {
+  if (!shard.mount().retries().TryHold(info.id, shard.loop().Now())) co_return false;
+  const Result<std::uint64_t> size = co_await QuerySize(shard, info);
+  if (size.ok()) {
+    shard.mount().retries().SaveSnapshot(request.caller().pid, {info, *size}, shard.loop().Now());
+  }
+  co_return size.status().code() != ESTALE;
+}
+
+// Answers as if the call had preceded the deletion. A migrated file lives on in its copy instead.
+Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot) {
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().CallMeta(CheckNotMigratedRequest{snapshot.info.id}));
+  snapshot.info.parent = 0;
+  const fuse_entry_param entry = MakeEntry(snapshot.info, snapshot.size);
+  request.Reply(fuse_reply_attr, &entry.attr, 0.0);
+  co_return Status();
+}
+
+// Whether the rename `call` is from `old_name` to `new_name`.
+bool IsRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::string& old_name,
+                     const std::string& new_name) {
+  const auto read_name = [&](std::uint64_t address) {
+    return (ReadPath(thread_id, address) / "").parent_path().filename();
+  };
+  return read_name(call.path_addresses[0]) == old_name &&
+         read_name(call.path_addresses[1]) == new_name;
+}
+
+// Replies ESTALE to what may be the lookup of a rename's target, on which the kernel repeats any
+// call that could succeed. If it had the name cached, it first sends one more lookup, which is
+// refused too. The repetition then differs from that lookup by its getattr request for `parent`.
+bool RefusePossibleRename(Shard& shard, Request& request, FileId parent) {
+  constexpr int kMaxLookupCountPerName = 2;
+  Mount& mount = shard.mount();
+  if (mount.hints().CountRefusal(request.caller().pid) > kMaxLookupCountPerName) return false;
+  KernelInode(mount.connection(), parent).DiscardPendingReplies();
+  mount.retries().BeginRetry(request.caller().pid, shard.loop().Now());
+  request.ReplyStatus(ESTALE);
+  return true;
+}
+
+// The kernel looks up a rename's source and then its target, and reports success without a request
+// if both are one inode. So if another mount has renamed the file in between, the second lookup
+// gets an inode of its own. The rename request has only names. Any other use of that inode gets
+// ESTALE, on which the kernel repeats the path walk.
+Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const PathReference& path,
+                                      const FileInfo& info) {
+  static std::atomic<FileId> next_alias_id = FileId{3} << 62;
+  const pid_t thread_id = request.caller().pid;
+  const std::optional<std::string> old_name =
+      shard.mount().hints().FindNameBeforeRename(thread_id, path, info);
+  if (!old_name) co_return false;
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  // Some other calls could not use that inode, and would not be repeated.
+  if (call.kind != CallKind::kRename)
+    co_return MayBeRename(call.kind) && RefusePossibleRename(shard, request, path.base);
+  const auto check = [thread_id, call, old_name = *old_name, new_name = path.path] {
+    return IsRenameBetween(thread_id, call, old_name, new_name);
+  };
+  const bool is_same_rename = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
+  if (!is_same_rename) co_return false;
+  fuse_entry_param entry = MakeEntry(info, 0);
+  entry.attr_timeout = 0;
+  entry.ino = next_alias_id++;
+  request.Reply(fuse_reply_entry, &entry);
+  co_return true;
+}
+
+// The kernel may refuse a moved directory, and then repeats the path walk once. Without attributes
+// of the parent, that walk sends the getattr request that fuse/names/moved_directories.h needs.
+void RecordLookup(Mount& mount, const PathReference& path, const FileInfo& file) {
+  mount.kernel_directories().RecordLookup(path, file);
+  for (const FileId id : {path.base, file.id}) {
+    if (!mount.kernel_directories().ListMovedChildren(id).empty()) {
+      KernelInode(mount.connection(), id).DiscardPendingReplies();
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
+  const bool is_retrying = IsRetrying(shard, request);
+  const LookupRequest lookup{.path = std::move(path)};
+  for (FileId deleted_id = 0;;) {
+    const TimePoint start_time = shard.loop().Now();
+    const Result<FileInfo> result = co_await shard.link().CallMeta(lookup);
+    shard.mount().hints().RecordSearch(request.caller().pid, lookup.path.base, shard.loop().Now());
+    if (result.status().code() == ENOENT)
+      shard.mount().kernel_directories().RecordRemoval(lookup.path, 0);
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, result);
+    const bool is_answered = co_await ReplyIfRenamedConcurrently(shard, request, lookup.path, info);
+    if (is_answered) co_return Status();
+    shard.mount().hints().SaveLookup(request.caller().pid, lookup.path, info, start_time,
+                                     shard.loop().Now());
+    // After a restore of etcd, a name can lead to a deleted file for good.
+    if (is_retrying && std::exchange(deleted_id, info.id) != info.id) {
+      const bool exists = co_await SaveSnapshot(shard, request, info);
+      if (!exists) continue;
+    }
+    RecordLookup(shard.mount(), lookup.path, info);
+    ReplyEntry(shard, request, info, start_time);
+    co_return Status();
+  }
+}
+
+Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
+  shard.mount().hints().RuleOutRename(request.caller().pid);
+  if (const std::optional<FileInfo> directory =
+          shard.mount().kernel_directories().FindRemoved(id)) {
+    fuse_entry_param entry = MakeEntry(*directory, 0);
+    entry.attr.st_nlink = 0;
+    request.Reply(fuse_reply_attr, &entry.attr, 0.0);
+    co_return Status();
+  }
+  co_await UpdateKernelNamesOfChildren(shard, id);
+  const std::optional<FileSnapshot> snapshot =
+      shard.mount().retries().TakeAttributes(request.caller().pid, id, shard.loop().Now());
+  const Status status = co_await GetAttributes(shard, request, id, is_for_seek);
+  if (status.code() != ESTALE || !snapshot || is_for_seek) co_return status;
+  co_return co_await ReplyDeleted(shard, request, *snapshot);
+}
+
+Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
+                               int fields, std::uint64_t handle_id) {
+  const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
+  const Status status = co_await SetAttributes(shard, request, id, attributes, fields, handle_id);
+  if (status.code() != ESTALE || !snapshot || handle_id != 0) co_return status;
+  co_return co_await ReplyDeleted(shard, request, *snapshot);
+}
+
+Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id) {
+  // The target of a symbolic link never changes.
+  const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
+  if (!snapshot) co_return co_await ReadSymlink(shard, request, id);
+  request.Reply(fuse_reply_readlink, snapshot->info.symlink_target.c_str());
+  co_return Status();
+}
+
+Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags) {
+  const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
+  SF_CO_ASSIGN_OR_RETURN(JobSettings job, co_await FindCallerJobs(shard, request));
+  if (snapshot && !shard.files().Find(id))
+    SF_CO_RETURN_IF_ERROR(shard.files().Update(snapshot->info));
+  co_return co_await Open(shard, request, id, flags, std::move(job),
+                          /*accepts_deleted=*/snapshot.has_value());
+}
+
+Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode,
+                        int flags) {
+  const bool is_retrying = IsRetrying(shard, request);
+  SF_CO_ASSIGN_OR_RETURN(const JobSettings job, co_await FindCallerJobs(shard, request));
+  const LookupRequest lookup{.path = path};
+  while (true) {
+    const TimePoint start_time = shard.loop().Now();
+    Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
+    if (info.ok()) {
+      // Also in the first attempt, since the call has taken effect and must not be repeated.
+      shard.mount().retries().SaveSnapshot(request.caller().pid, {*info}, shard.loop().Now());
+      shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job,
+                                              start_time);
+      co_return Status();
+    }
+    if (info.status().code() != EEXIST || (flags & O_EXCL) != 0) co_return info.status();
+    // Another mount was first. The kernel opens such a file best by itself.
+    if (!is_retrying) co_return Status(ESTALE, info.status().message());
+    info = co_await shard.link().CallMeta(lookup);
+    if (info.status().code() == ENOENT) continue;
+    SF_CO_RETURN_IF_ERROR(info);
+    if (info->type != FileType::kRegular) {
+      // Only the kernel can follow a symbolic link.
+      co_return MakeError(info->type == FileType::kDirectory ? EISDIR : EEXIST,
+                          "{} was created concurrently and is not a regular file", path.path);
+    }
+    const bool exists = co_await SaveSnapshot(shard, request, *info);
+    if (!exists) continue;
+    shard.mount().GetShard(info->id).Submit(std::move(request), OpenExisting, *info, flags, job);
+    co_return Status();
+  }
+}
+
+}  // namespace stripeflow::mount

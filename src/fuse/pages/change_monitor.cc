@@ -1,0 +1,213 @@
+#include "fuse/pages/change_monitor.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/scope_exit.h"
+#include "client/extent_list.h"
+#include "protocol/migration_messages.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kRenewalDelay = 5ms;
+
+bool NeedsPoll(const FileNode& node, TimePoint now) {
+  if (node.pages.may_be_cached()) return true;
+  // Most files are open only briefly.
+  if (now < node.watch.size_time + ChangeMonitor::kInterval) return false;
+  return !node.StaysInflated() || !node.IsBeingWritten(now - ChangeMonitor::kInterval);
+}
+
+Extent ConvertToFileRange(const Layout& layout, ServerId server, Extent range) {
+  if (range.size == 0) return range;
+  const auto index = std::ranges::find(layout.servers, server) - layout.servers.begin();
+  const std::uint64_t offset = layout.ToFileOffset(index, range.offset);
+  return {offset, layout.ToFileOffset(index, range.end() - 1) + 1 - offset};
+}
+
+Task<> UpdatePages(std::shared_ptr<FileNode> node) {
+  const ScopeExit end_update([&] { node->watch.is_updating_pages = false; });
+  co_await node->pages.Discard({});
+}
+
+// The pages of a deleted file stay valid, but those of a migrated one miss the writes to its copy.
+Task<> DiscardPagesIfMigrated(ClusterLink& link, std::shared_ptr<FileNode> node) {
+  const CheckNotMigratedRequest check{node->id};
+  const auto reply = co_await link.CallMeta(check);
+  if (!reply.ok()) co_await node->pages.Discard({});
+}
+
+Task<> RenewSizeWatch(ClusterLink& link, std::shared_ptr<FileNode> node) {
+  const TimePoint now = link.loop().Now();
+  // One renewal serves the answers of all servers to one poll.
+  if (now < node->watch.renewal_time) co_return;
+  node->watch.renewal_time = now + kRenewalDelay;
+  co_await SleepUntil(link.loop(), node->watch.renewal_time);
+  std::ignore = co_await link.engine().WatchSize(node->file, now + ChangeMonitor::kInterval);
+}
+
+Task<> InflateInode(std::shared_ptr<FileNode> node) {
+  const ScopeExit end_update([&] { node->watch.is_inflating = false; });
+  co_await node->InflateForLostWatch();
+}
+
+}  // namespace
+
+ChangeMonitor::ChangeMonitor(ClusterLink& link, const FileTable& files)
+    : link_(link),
+      files_(files),
+      size_update_ended_(link.loop()),
+      write_back_may_end_(link.loop()) {
+  link_.engine().SetSizeChangeHandler(std::bind_front(&ChangeMonitor::HandleSizeNotice, this));
+}
+
+void ChangeMonitor::Stop() {
+  link_.engine().SetSizeChangeHandler(nullptr);
+  tasks_.CancelAll();
+}
+
+Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
+                                       Callback extend_timeout) {
+  const std::shared_ptr<FileNode> node = files_.Find(file);
+  if (!node) co_return;
+  ++node->watch.notice_count;
+  const ScopeExit end_notice([&] { --node->watch.notice_count; });
+  write_back_may_end_.NotifyAll();
+  // After a truncate, the size comes first, so that no page past it is written back.
+  if (!pages || pages->size == 0) {
+    node->RecordSizeNotice();
+    co_await CoverSizeChange(node);
+  }
+  if (!pages) co_return;
+  co_await node->pages.Discard(ConvertToFileRange(node->layout, server, *pages),
+                               std::move(extend_timeout));
+}
+
+Task<> ChangeMonitor::FinishWriteBack(FileNode& node) {
+  bool is_visible = false;
+  const auto wait_for_watchers = [&]() -> Task<> {
+    co_await link_.engine().WaitForWatchers(node.id);
+    is_visible = true;
+    write_back_may_end_.NotifyAll();
+  };
+  Task<> wait = wait_for_watchers();
+  wait.Start();
+  while (!is_visible && node.watch.notice_count == 0) co_await write_back_may_end_.Wait();
+}
+
+Task<> ChangeMonitor::BeginPageRead(FileNode& node, Extent extent) {
+  const bool is_watched = node.pages.may_be_cached();
+  node.pages.RecordRead();
+  // A home that is paused may have let the watch expire by the time that it serves the read.
+  if (is_watched) co_return co_await RenewPageWatches(node, client::ListHomes(node.layout, extent));
+  node.watch.page_time = link_.loop().Now();
+  // The read fails for the same cause.
+  std::ignore = co_await link_.engine().WatchPages(node.file, node.layout.servers, Duration::zero(),
+                                                   link_.GetDeadline());
+}
+
+Task<> ChangeMonitor::RenewPageWatches(FileNode& node, std::vector<ServerId> servers) {
+  const Duration page_age = link_.loop().Now() - node.watch.page_time + kAnswerTimeout;
+  std::ignore = co_await link_.engine().WatchPages(node.file, std::move(servers), page_age,
+                                                   link_.GetDeadline());
+}
+
+Task<> ChangeMonitor::CoverSizeChange(std::shared_ptr<FileNode> node) {
+  if (node->open_count == 0 || node->is_size_watched()) co_return;
+  // The inflation covers all later extensions too, and needs no server.
+  if (!node->is_exact_size_needed()) co_await node->InflateForUnknownSize();
+  if (node->StaysInflated() && !node->is_exact_size_needed()) co_return;
+  ChangeWatch& watch = node->watch;
+  const std::uint64_t update_count = watch.size_update_count + (watch.is_updating_size ? 2 : 1);
+  while (watch.size_update_count < update_count) {
+    StartSizeUpdate(node);
+    // The writer must not wait for a server that it does not use itself.
+    const TimePoint deadline = watch.size_update_time + kAnswerTimeout;
+    if (link_.loop().Now() >= deadline) co_return co_await node->InflateForLostWatch();
+    if (watch.is_updating_size) co_await size_update_ended_.WaitUntil(deadline);
+  }
+}
+
+void ChangeMonitor::PollServers() {
+  const TimePoint now = link_.loop().Now();
+  std::map<ServerId, NodeList> nodes_by_server;
+  for (const auto& [id, node] : files_.open_nodes()) {
+    node->kernel_size.StartBarrierIfNeeded();
+    if (!NeedsPoll(*node, now)) continue;
+    HandleLateServers(node);
+    for (const ServerId server : node->layout.servers) {
+      if (!poll_start_times_.contains(server)) nodes_by_server[server].push_back(node);
+    }
+  }
+  for (auto& [server, nodes] : nodes_by_server) tasks_.Spawn(PollServer(server, std::move(nodes)));
+}
+
+Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
+  poll_start_times_[server] = link_.loop().Now();
+  const ScopeExit end_poll([&] { poll_start_times_.erase(server); });
+  std::vector<FileId> files;
+  files.reserve(nodes.size());
+  for (const auto& node : nodes) files.push_back(node->id);
+  const Result<std::vector<FileChange>> changes =
+      co_await link_.engine().GetChanges(nodes[0]->file, server, files, link_.GetDeadline());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const std::shared_ptr<FileNode>& node = nodes[index];
+    if (node->open_count == 0) continue;
+    const FileChange change = changes.ok() ? (*changes)[index] : FileChange{link_.loop().Now()};
+    if (!changes.ok()) {
+      StartPageUpdate(node);
+    } else if (node->pages.may_be_cached()) {
+      co_await RenewPageWatches(*node, std::vector(1, server));
+    }
+    const bool needs_watch = node->NeedsSizeWatch() && !change.is_watched;
+    // A running query may wait for a server's catch-up, and has sent its watches before.
+    if (needs_watch && node->watch.is_updating_size) tasks_.Spawn(RenewSizeWatch(link_, node));
+    if (change.time >= node->watch.size_time || needs_watch) StartSizeUpdate(node);
+  }
+}
+
+void ChangeMonitor::HandleLateServers(const std::shared_ptr<FileNode>& node) {
+  const TimePoint limit = link_.loop().Now() - kAnswerTimeout;
+  const auto late_count = std::ranges::count_if(poll_start_times_, [&](const auto& poll) {
+    return poll.second < limit && std::ranges::count(node->layout.servers, poll.first) != 0;
+  });
+  if (late_count != 0) StartPageUpdate(node);
+  // With parity, a second server has each size mark.
+  const bool is_watch_lost = late_count > (node->layout.redundancy == Redundancy::kParity ? 1 : 0);
+  if (is_watch_lost) StartSizeUpdate(node);
+  const bool is_query_late = node->watch.is_updating_size && node->watch.size_update_time < limit;
+  if ((is_watch_lost || is_query_late) && !node->is_inflated() &&
+      !std::exchange(node->watch.is_inflating, true)) {
+    tasks_.Spawn(InflateInode(node));
+  }
+}
+
+void ChangeMonitor::StartSizeUpdate(const std::shared_ptr<FileNode>& node) {
+  if (std::exchange(node->watch.is_updating_size, true)) return;
+  node->watch.size_update_time = link_.loop().Now();
+  tasks_.Spawn(UpdateSize(node));
+}
+
+void ChangeMonitor::StartPageUpdate(const std::shared_ptr<FileNode>& node) {
+  if (!std::exchange(node->watch.is_updating_pages, true)) tasks_.Spawn(UpdatePages(node));
+}
+
+Task<> ChangeMonitor::UpdateSize(std::shared_ptr<FileNode> node) {
+  const ScopeExit end_update([&] {
+    node->watch.is_updating_size = false;
+    ++node->watch.size_update_count;
+    size_update_ended_.NotifyAll();
+  });
+  const Status status = co_await node->QuerySize(link_.GetDeadline());
+  if (node->open_count == 0) co_return;
+  if (status.code() == ESTALE && node->pages.may_be_cached()) {
+    tasks_.Spawn(DiscardPagesIfMigrated(link_, node));
+  }
+  // The reads then reach the mount, and report the error.
+  Task<> update = status.ok() ? node->CorrectSize() : node->InflateForUnknownSize();
+  co_await update;
+  if (status.code() != ETIMEDOUT) node->watch.size_time = node->watch.size_update_time;
+}
+
+}  // namespace stripeflow::mount

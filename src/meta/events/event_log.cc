@@ -1,0 +1,171 @@
+#include "meta/events/event_log.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "meta/events/event_compactor.h"
+#include "meta/key_value/batching_store.h"
+
+namespace stripeflow::meta {
+namespace {
+
+// Above the number of events that can share a revision, so that every window makes progress.
+constexpr std::uint32_t kWindowEventCount = 4 * BatchingStore::kMaxBatchSize;
+constexpr std::uint32_t kSortEventCount = 1024;
+constexpr std::size_t kMaxTailEventCount = 8192;
+// A page ends at the first new revision past this size. The events of one revision add at most the
+// size of one batch, so the page fits kMaxBodySize.
+constexpr std::size_t kPageByteCount = 128 * kKiB;
+
+FileEvent MakeFileEvent(Revision revision, const EventRecord& record) {
+  FileEvent event{revision, record.file, {.is_deleted = !record.truncate}};
+  if (record.truncate) {
+    event.update.truncates.push_back(*record.truncate);
+    event.update.truncates.back().revision = revision;
+  }
+  return event;
+}
+
+}  // namespace
+
+void EventLog::Append(Operation& operation, const EventRecord& event) {
+  operation.Write(kNewEvents.GetKey(event.file, runner_.loop().GenerateRandom()), event);
+  operation.Write(kLastEventKey, Marker());
+}
+
+Task<Result<Revision>> EventLog::AppendBarrier() {
+  const Transaction marker{.puts = {{kLastEventKey, EncodeValue(Marker())}}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await unbatched_store_.Execute(marker));
+  co_return result.revision;
+}
+
+Task<Result<Revision>> EventLog::ReadAppliedRevision() {
+  SF_CO_ASSIGN_OR_RETURN(const auto last,
+                         co_await ReadValue<Marker>(runner_.store(), kLastEventKey));
+  const KeyRange lease_range = kServerLeases.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const auto leases, co_await ReadRange(runner_.store(), lease_range));
+  Revision applied_revision = last.revision;
+  for (const KeyValue& entry : leases.entries) {
+    SF_CO_ASSIGN_OR_RETURN(const ServerProgress progress, DecodeValue<ServerProgress>(entry));
+    applied_revision = std::min(applied_revision, progress.event_revision);
+  }
+  co_return applied_revision;
+}
+
+Task<Result<FileEventPage>> EventLog::Read(ServerId server, Revision after_revision) {
+  if (after_revision < 0)
+    co_return MakeError(EINVAL, "after_revision={} is negative", after_revision);
+  SF_CO_ASSIGN_OR_RETURN(const auto last,
+                         co_await ReadValue<Marker>(runner_.store(), kLastEventKey));
+  if (after_revision > last.revision) {
+    co_return MakeError(kMetaUnavailableError,
+                        "after_revision={} is past the end of the event log at revision={}",
+                        after_revision, last.revision);
+  }
+  FileEventPage page{.through_revision = after_revision};
+  if (after_revision >= last.revision) co_return page;
+  SF_CO_RETURN_IF_ERROR(co_await ExtendTail(last.revision));
+  if (after_revision >= tail_.start_revision) {
+    page = BuildPage(tail_, server, after_revision);
+  } else {
+    SF_CO_ASSIGN_OR_RETURN(const Window window, co_await LoadWindow(after_revision));
+    page = BuildPage(window, server, after_revision);
+  }
+  page.has_more = page.through_revision < last.revision;
+  co_return page;
+}
+
+Task<Status> EventLog::ExtendTail(Revision last_revision) {
+  if (tail_.end_revision >= last_revision) co_return Status();
+  const Semaphore::Permit permit = co_await load_mutex_.Acquire();
+  if (tail_.end_revision >= last_revision) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(Window window, co_await LoadWindow(tail_.end_revision));
+  if (window.end_revision < last_revision) {
+    tail_ = {last_revision, last_revision};
+    co_return Status();
+  }
+  std::ranges::move(window.events, std::back_inserter(tail_.events));
+  tail_.end_revision = window.end_revision;
+  tail_.horizon = std::max(tail_.horizon, window.horizon);
+  while (tail_.events.size() > kMaxTailEventCount) {
+    tail_.start_revision = tail_.events.front().revision;
+    tail_.events.pop_front();
+  }
+  co_return Status();
+}
+
+Task<Result<EventLog::Window>> EventLog::LoadWindow(Revision start_revision) {
+  const Transaction read{.reads = {{kLastEventKey},
+                                   kEvents.GetRange(start_revision + 1, kWindowEventCount),
+                                   kNewEvents.GetRange(),
+                                   {kEventHorizonKey}}};
+  SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await runner_.store().Execute(read));
+  SF_CO_ASSIGN_OR_RETURN(const auto horizon, DecodeStored<Revision>(result.ranges[3]));
+  Window window{start_revision, start_revision, horizon.value};
+  for (const KeyValue& last : result.ranges[0].entries) window.end_revision = last.revision;
+  std::vector<KeyValue>& entries = result.ranges[1].entries;
+  for (KeyValue& entry : entries)
+    entry.revision = static_cast<Revision>(kEvents.ParseId(entry.key));
+  if (result.ranges[1].has_more) window.end_revision = entries.back().revision - 1;
+  std::ranges::move(result.ranges[2].entries, std::back_inserter(entries));
+  std::ranges::stable_sort(entries, {}, &KeyValue::revision);
+  for (const KeyValue& entry : entries) {
+    if (entry.revision <= start_revision || entry.revision > window.end_revision) continue;
+    SF_CO_ASSIGN_OR_RETURN(EventRecord record, DecodeValue<EventRecord>(entry));
+    window.events.push_back({entry.revision, std::move(record)});
+  }
+  co_return window;
+}
+
+FileEventPage EventLog::BuildPage(const Window& window, ServerId server, Revision after_revision) {
+  FileEventPage page{.through_revision = window.end_revision, .horizon = window.horizon};
+  std::size_t byte_count = 0;
+  auto event = std::ranges::upper_bound(window.events, after_revision, {}, &Event::revision);
+  for (; event != window.events.end(); ++event) {
+    if (std::ranges::count(event->record.servers, server) == 0) continue;
+    if (byte_count >= kPageByteCount && event->revision > page.events.back().revision) {
+      page.through_revision = event->revision - 1;
+      break;
+    }
+    page.events.push_back(MakeFileEvent(event->revision, event->record));
+    byte_count += sizeof(FileEvent);
+    if (event->record.truncate)
+      byte_count += event->record.servers.size() * sizeof(TruncateBoundary);
+  }
+  return page;
+}
+
+Task<Status> EventLog::SortNewEvents() {
+  while (true) {
+    const KeyRange range = kNewEvents.GetRange(0, kSortEventCount);
+    SF_CO_ASSIGN_OR_RETURN(RangeResult page, co_await ReadRange(runner_.store(), range));
+    if (page.entries.empty()) co_return Status();
+    Operation operation(runner_.store(), /*is_retry=*/false);
+    for (KeyValue& entry : page.entries) {
+      operation.Watch(entry.key, entry.revision);
+      operation.Delete(entry.key);
+      operation.transaction().puts.push_back(
+          {kEvents.GetKey(entry.revision, kNewEvents.ParseId(entry.key)), std::move(entry.value)});
+    }
+    const Result<Revision> commit = co_await operation.Commit();
+    // After a conflict, another service is doing the same work.
+    if (IsConflict(commit.status())) co_return Status();
+    if (!commit.ok() || !page.has_more) co_return commit.status();
+  }
+}
+
+Task<Result<EmptyReply>> EventLog::Trim(Operation& operation) {
+  const KeyRange first_range = kEvents.GetRange(0, 1);
+  SF_CO_ASSIGN_OR_RETURN(const auto first, co_await ReadRange(operation.store(), first_range));
+  if (first.entries.empty()) co_return EmptyReply();
+  // The registration of a stale disk lowers its server's `event_revision`.
+  SF_CO_RETURN_IF_ERROR(co_await operation.Read<Marker>(kMembershipKey));
+  SF_CO_ASSIGN_OR_RETURN(const Revision applied_revision, co_await ReadAppliedRevision());
+  const std::string end_key = kEvents.GetKey(applied_revision + 1);
+  if (first.entries[0].key < end_key) {
+    operation.transaction().deletions.push_back({first.entries[0].key, end_key});
+  }
+  co_return EmptyReply();
+}
+
+}  // namespace stripeflow::meta

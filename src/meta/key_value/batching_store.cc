@@ -1,0 +1,161 @@
+#include "meta/key_value/batching_store.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr std::size_t kMaxWorkerCount = 2;
+constexpr std::size_t kMaxBatchByteCount = 512 * kKiB;
+
+bool IsPureRead(const Transaction& transaction) {
+  return transaction.comparisons.empty() && !transaction.has_writes();
+}
+
+bool IsMergeableWrite(const Transaction& transaction) {
+  return transaction.reads.empty() &&
+         std::ranges::all_of(transaction.deletions,
+                             [](const KeyRange& range) { return range.end.empty(); });
+}
+
+std::size_t CountOperations(const Transaction& transaction) {
+  return transaction.comparisons.size() + transaction.reads.size() + transaction.puts.size() +
+         transaction.deletions.size();
+}
+
+std::size_t CountValueBytes(const Transaction& transaction) {
+  std::size_t size = 0;
+  for (const Put& put : transaction.puts) size += put.value.size();
+  return size;
+}
+
+// Builds one transaction with the effect of several in sequence. It refers to their strings.
+class WriteMerger {
+ public:
+  // Returns false if the outcome of `transaction` depends on the writes that were added before.
+  bool Add(const Transaction& transaction) {
+    for (const Comparison& comparison : transaction.comparisons) {
+      const auto written = writes_.find(comparison.key);
+      if (written == writes_.end()) continue;
+      if (written->second == nullptr || comparison.revision != Comparison::kAnyExisting)
+        return false;
+    }
+    for (const Comparison& comparison : transaction.comparisons) {
+      comparisons_.emplace(comparison.key, comparison.revision);
+    }
+    for (const Put& put : transaction.puts) writes_[put.key] = &put.value;
+    for (const KeyRange& range : transaction.deletions) writes_[range.key] = nullptr;
+    return true;
+  }
+
+  Transaction Build() const {
+    Transaction merged;
+    for (const auto& [key, revision] : comparisons_) {
+      merged.comparisons.push_back({std::string(key), revision});
+    }
+    for (const auto& [key, value] : writes_) {
+      if (value != nullptr) {
+        merged.puts.push_back({std::string(key), *value});
+      } else {
+        merged.deletions.push_back({std::string(key)});
+      }
+    }
+    return merged;
+  }
+
+ private:
+  std::set<std::pair<std::string_view, Revision>> comparisons_;
+  std::map<std::string_view, const std::string*> writes_;  // Null for a deletion.
+};
+
+}  // namespace
+
+Task<Result<TransactionResult>> BatchingStore::Execute(Transaction transaction) {
+  if (!IsPureRead(transaction) && !IsMergeableWrite(transaction)) {
+    return store_.Execute(std::move(transaction));
+  }
+  Queue& queue = !IsPureRead(transaction)        ? writes_
+                 : transaction.has_range_reads() ? range_reads_
+                                                 : key_reads_;
+  const Promise<Result<TransactionResult>> result(loop_);
+  queue.requests.push_back({std::move(transaction), result});
+  if (queue.worker_count < kMaxWorkerCount) tasks_.Spawn(DrainQueue(queue));
+  return result.Wait();
+}
+
+Task<> BatchingStore::DrainQueue(Queue& queue) {
+  ++queue.worker_count;
+  while (true) {
+    // Yields, so that the requests of this loop iteration join the batch.
+    co_await SleepFor(loop_, Duration::zero());
+    Batch batch;
+    std::size_t operation_count = 0;
+    std::size_t byte_count = 0;
+    while (!queue.requests.empty() && batch.size() < kMaxBatchSize) {
+      operation_count += CountOperations(queue.requests.front().transaction);
+      byte_count += CountValueBytes(queue.requests.front().transaction);
+      const bool is_full =
+          operation_count > kMaxTransactionOperationCount || byte_count > kMaxBatchByteCount;
+      if (is_full && !batch.empty()) break;
+      batch.push_back(std::move(queue.requests.front()));
+      queue.requests.pop_front();
+    }
+    if (batch.empty()) break;
+    co_await (this->*queue.execute_batch)(std::move(batch));
+  }
+  --queue.worker_count;
+}
+
+Task<> BatchingStore::ExecuteReads(Batch batch) {
+  Transaction merged;
+  const auto get_identity = [](const KeyRange& range) {
+    return std::tuple<std::string_view, std::string_view, std::uint32_t>(range.key, range.end,
+                                                                         range.limit);
+  };
+  std::map<decltype(get_identity({})), std::size_t> indexes;
+  for (const Request& request : batch) {
+    for (const KeyRange& range : request.transaction.reads) {
+      if (indexes.try_emplace(get_identity(range), merged.reads.size()).second)
+        merged.reads.push_back(range);
+    }
+  }
+  const Result<TransactionResult> result = co_await store_.Execute(std::move(merged));
+  for (const Request& request : batch) {
+    if (!result.ok()) {
+      request.result.Set(result.status());
+      continue;
+    }
+    TransactionResult share{result->is_applied, result->revision};
+    for (const KeyRange& range : request.transaction.reads) {
+      share.ranges.push_back(result->ranges[indexes[get_identity(range)]]);
+    }
+    request.result.Set(std::move(share));
+  }
+}
+
+Task<> BatchingStore::ExecuteWrites(Batch batch) {
+  WriteMerger merger;
+  std::vector<bool> is_merged;
+  for (const Request& request : batch) is_merged.push_back(merger.Add(request.transaction));
+  const Result<TransactionResult> result = co_await store_.Execute(merger.Build());
+  const bool is_cause_unknown = result.ok() && !result->is_applied &&
+                                std::count(is_merged.begin(), is_merged.end(), true) > 1;
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    if (!is_merged[index]) {
+      batch[index].result.Set(TransactionResult());
+    } else if (is_cause_unknown) {
+      tasks_.Spawn(ExecuteAlone(std::move(batch[index])));
+    } else {
+      batch[index].result.Set(result);
+    }
+  }
+}
+
+Task<> BatchingStore::ExecuteAlone(Request request) {
+  Result<TransactionResult> result = co_await store_.Execute(std::move(request.transaction));
+  request.result.Set(std::move(result));
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "meta/key_value/operation.h"
+#include "meta/namespace/namespace_cache.h"
+
+namespace stripeflow::meta {
+
+inline constexpr const char* kCacheLeaseKey = "/stripeflow/cache_lease";
+
+// Its holder is the service whose write has the key's revision.
+struct CacheLease {
+  bool is_revoked = false;
+  SF_FIELDS(is_revoked)
+};
+
+// Answers reads of namespace keys from memory while this service holds the cache lease.
+//
+// Every write of such a key compares kCacheLeaseKey: with the revision of its own service's lease,
+// or with 0. So only the holder can write while the key exists. Another service first revokes the
+// lease, and deletes the key kTerm later. A transaction that finds the key unchanged extends the
+// lease to kTerm after its own start. See journal/metadata-cache.md.
+class LeasedStore final : public KeyValueStore {
+ public:
+  static constexpr Duration kTerm = 20ms;
+
+  // `store` must be linearizable.
+  LeasedStore(EventLoop& loop, KeyValueStore& store)
+      : loop_(loop), store_(store), mutex_(loop, 1) {}
+
+  Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+
+ private:
+  Task<Result<TransactionResult>> Read(Transaction transaction);
+  Task<Result<TransactionResult>> Write(Transaction transaction);
+  // Returns whether `result` is of a transaction under the lease that is still held.
+  bool ExtendLease(const TransactionResult& result, Revision lease_revision, TimePoint start_time);
+  void DropLease(Duration retry_delay);
+  void NoteLeaseKey(const Stored<CacheLease>& lease, Revision store_revision);
+  bool IsLeaseAvailable() const {
+    return held_revision_ == 0 &&
+           (!observed_lease_.exists() || observed_lease_.revision == dropped_revision_);
+  }
+  Task<> AcquireLease();
+  Task<Status> RemoveUnheldLease();
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  NamespaceCache cache_;
+
+  Revision held_revision_ = 0;  // Of the key, or 0 if this service does not hold the lease.
+  Revision dropped_revision_ = 0;
+  TimePoint expiry_;
+  TransactionResult latest_result_;  // Under the lease, without its ranges.
+
+  Stored<CacheLease> observed_lease_;
+  Revision observation_revision_ = 0;
+  std::size_t uncached_read_count_ = 0;
+  TimePoint next_acquisition_time_;
+  Semaphore mutex_;  // Of the writes of the key.
+  TaskScope acquisition_;
+};
+
+}  // namespace stripeflow::meta

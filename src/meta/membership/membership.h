@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "meta/events/event_log.h"
+#include "meta/membership/lease_tracker.h"
+#include "meta/membership/view_cache.h"
+#include "meta/restore/rollback_guard.h"
+
+namespace stripeflow::meta {
+
+// The leases and states of the storage servers.
+class Membership {
+ public:
+  Membership(OperationRunner& runner, ViewCache& views, EventLog& events, RollbackGuard& guard,
+             Duration rebuild_delay);
+
+  Task<Result<RegisterReply>> Register(RegisterRequest request);
+  // `connection_id` identifies the connection on which the request arrived.
+  Task<Result<HeartbeatReply>> HandleHeartbeat(std::uint64_t connection_id,
+                                               HeartbeatRequest request);
+  // A server whose last heartbeat used this connection has probably died, so it stops being live.
+  Task<Status> HandleDisconnect(std::uint64_t connection_id);
+  Task<Result<ProgressBarrierReply>> CreateProgressBarrier();
+  // Marks silent servers as not live, and later as expired, and starts the rebuilds that are due.
+  Task<Status> CheckLeases();
+
+ private:
+  struct Renewal {
+    ServerId server = 0;
+    Revision revision = 0;
+  };
+
+  Task<Result<RegisterReply>> TryRegister(Operation& operation, const RegisterRequest& request);
+  Task<Result<HeartbeatReply>> TryHeartbeat(Operation& operation, const HeartbeatRequest& request);
+  Task<Status> StartRebuild(ServerId id);
+  // Does nothing if the server has renewed its lease since `renewal`.
+  Task<Status> MarkDown(Renewal renewal, bool is_expired);
+
+  OperationRunner& runner_;
+  ViewCache& views_;
+  EventLog& events_;
+  RollbackGuard& guard_;
+  const Duration rebuild_delay_;
+  LeaseTracker tracker_;
+  std::map<std::uint64_t, Renewal> last_renewals_;  // By connection id.
+};
+
+Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequest& request);
+Task<Result<EmptyReply>> SetDraining(ViewCache& views, Operation& operation,
+                                     const SetDrainingRequest& request);
+Task<Result<EmptyReply>> ReportSpace(Operation& operation, const ReportSpaceRequest& request);
+Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRequest& request);
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,121 @@
+#include "meta/membership/view_cache.h"
+
+#include <map>
+#include <set>
+
+#include "meta/membership/failure_domains.h"
+#include "meta/restore/skipped_files.h"
+
+namespace stripeflow::meta {
+namespace {
+
+std::set<ServerId> ParseServerIds(const Table& table, const RangeResult& range) {
+  std::set<ServerId> ids;
+  for (const KeyValue& entry : range.entries) {
+    ids.insert(static_cast<ServerId>(table.ParseId(entry.key)));
+  }
+  return ids;
+}
+
+}  // namespace
+
+void WriteServer(Operation& operation, ServerId id, const ServerRecord& record) {
+  operation.Write(kServers.GetKey(id), record);
+  operation.Write(kMembershipKey, Marker());
+}
+
+ViewCache::ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
+                     bool has_failover)
+    : clock_(loop),
+      store_(store),
+      view_(std::make_shared<const ClusterView>(
+          ClusterView{.settings = settings, .has_failover = has_failover})),
+      reload_mutex_(loop, 1) {}
+
+Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetCurrentView(KeyValueStore& store) {
+  SF_CO_ASSIGN_OR_RETURN(const auto marker, co_await ReadValue<Marker>(store, kMembershipKey));
+  if (view_->revision >= marker.revision) co_return view_;
+  const Semaphore::Permit permit = co_await reload_mutex_.Acquire();
+  if (view_->revision < marker.revision) SF_CO_RETURN_IF_ERROR(co_await Reload());
+  co_return view_;
+}
+
+Task<Status> ViewCache::Reload() {
+  const Transaction read{.reads = {{kMembershipKey},
+                                   kServers.GetRange(),
+                                   kShards.GetRange(),
+                                   kDomains.GetRange(),
+                                   {kDomainChangeKey},
+                                   kFullServers.GetRange(),
+                                   kUnfitServers.GetRange(),
+                                   kSingleDomainServers.GetRange(),
+                                   kSkippedFiles.GetRange(),
+                                   kCapacities.GetRange(),
+                                   {kRestoreKey}}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
+  ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
+  std::map<ServerId, ShardState> shards;
+  for (const KeyValue& entry : result.ranges[2].entries) {
+    SF_CO_ASSIGN_OR_RETURN(const ShardRecord record, DecodeValue<ShardRecord>(entry));
+    shards[static_cast<ServerId>(kShards.ParseId(entry.key))] = record.state;
+  }
+  const std::set<ServerId> full_servers = ParseServerIds(kFullServers, result.ranges[5]);
+  const std::set<ServerId> single_domain_servers =
+      ParseServerIds(kSingleDomainServers, result.ranges[7]);
+  for (const KeyValue& marker : result.ranges[0].entries) view.revision = marker.revision;
+  for (const KeyValue& entry : result.ranges[1].entries) {
+    SF_CO_ASSIGN_OR_RETURN(const ServerRecord record, DecodeValue<ServerRecord>(entry));
+    if (record.is_removed) continue;
+    const auto id = static_cast<ServerId>(kServers.ParseId(entry.key));
+    view.servers.push_back({.id = id,
+                            .address = record.address,
+                            .incarnation = record.incarnation,
+                            .is_live = record.is_live,
+                            .is_degraded = record.is_degraded,
+                            .needs_repair = record.repair.has_value(),
+                            .is_draining = record.is_draining,
+                            .expired_revision = record.is_expired ? entry.revision : 0,
+                            .is_shut_down = record.is_shut_down,
+                            .shard = shards[id],
+                            .is_short_of_space = full_servers.contains(id),
+                            .has_single_domain_file = single_domain_servers.contains(id)});
+  }
+  for (const KeyValue& entry : result.ranges[6].entries) {
+    SF_CO_ASSIGN_OR_RETURN(const UnfitRecord record, DecodeValue<UnfitRecord>(entry));
+    const auto server =
+        std::ranges::find(view.servers, kUnfitServers.ParseId(entry.key), &ServerInfo::id);
+    if (server != view.servers.end() && server->incarnation == record.incarnation) {
+      server->unfit_revision = entry.revision;
+    }
+  }
+  for (const KeyValue& entry : result.ranges[9].entries) {
+    const auto server =
+        std::ranges::find(view.servers, kCapacities.ParseId(entry.key), &ServerInfo::id);
+    if (server == view.servers.end()) continue;
+    SF_CO_ASSIGN_OR_RETURN(server->capacity_bytes, DecodeValue<std::uint64_t>(entry));
+  }
+  SF_CO_RETURN_IF_ERROR(AddDomains(result.ranges[3], result.ranges[4], view));
+  SF_CO_RETURN_IF_ERROR(AddSkippedFiles(result.ranges[8], view));
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges.back()));
+  if (restore.exists()) {
+    view.restore_state =
+        restore.value.is_pending ? RestoreState::kPending : RestoreState::kFinished;
+  }
+  for (const ServerInfo& server : view.servers) {
+    const ServerInfo* earlier = view_->FindServer(server.id);
+    if (server.HasLiveDisk() && earlier != nullptr && !earlier->IsActing() && !earlier->is_live) {
+      recovery_end_time_ = clock_.Now() + 2 * kHeartbeatInterval;
+    }
+    if (server.HasLiveDisk() && server.incarnation > 1 &&
+        (earlier == nullptr || !earlier->HasLiveDisk())) {
+      restart_end_time_ = clock_.Now() + settings().GetLeaseDuration();
+    }
+    if (earlier == nullptr || earlier->HasLiveDisk() != server.HasLiveDisk()) {
+      liveness_change_end_time_ = clock_.Now() + settings().GetLeaseDuration();
+    }
+  }
+  view_ = std::make_shared<const ClusterView>(std::move(view));
+  co_return Status();
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "meta/key_value/operation.h"
+
+namespace stripeflow::meta {
+
+// Buffers a change to a server's record, and thereby to the cluster view.
+void WriteServer(Operation& operation, ServerId id, const ServerRecord& record);
+
+// The cluster view. While it is unchanged, checking it costs the read of one key.
+class ViewCache {
+ public:
+  ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
+            bool has_failover);
+
+  const ClusterSettings& settings() const { return view_->settings; }
+  // The view of the last GetCurrentView.
+  const ClusterView& cached_view() const { return *view_; }
+  // Returns a view with every change that was committed before the call.
+  Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView() {
+    return GetCurrentView(store_);
+  }
+  // The same, as of a read from `store`, which may be an operation's snapshot.
+  Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView(KeyValueStore& store);
+  // Whether a restarted server has become live within the last lease duration.
+  bool HasRecentRestart() const { return clock_.Now() < restart_end_time_; }
+  // Whether a disk has just become live again. Others that were down with it may be about to.
+  bool HasRecentRecovery() const { return clock_.Now() < recovery_end_time_; }
+  // Whether a disk has gone down or has become live within the last lease duration.
+  bool HasRecentLivenessChange() const { return clock_.Now() < liveness_change_end_time_; }
+
+ private:
+  Task<Status> Reload();
+
+  const Clock& clock_;
+  TimePoint restart_end_time_;
+  TimePoint recovery_end_time_;
+  TimePoint liveness_change_end_time_;
+  KeyValueStore& store_;
+  std::shared_ptr<const ClusterView> view_;
+  Semaphore reload_mutex_;
+};
+
+}  // namespace stripeflow::meta

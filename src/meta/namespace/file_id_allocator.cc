@@ -1,0 +1,33 @@
+#include "meta/namespace/file_id_allocator.h"
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr FileId kBlockIdCount = 16384;
+
+}  // namespace
+
+Task<Result<FileId>> FileIdAllocator::Allocate(Revision view_revision) {
+  const auto has_id = [&] { return next_id_ < end_id_ && view_revision <= block_view_revision_; };
+  if (has_id()) co_return next_id_++;
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (!has_id()) {
+    auto reservation =
+        runner_.Run<FileId>([this](Operation& operation) { return ReserveBlock(operation); });
+    SF_CO_ASSIGN_OR_RETURN(next_id_, co_await reservation);
+    end_id_ = next_id_ + kBlockIdCount;
+    block_view_revision_ = view_revision;
+  }
+  co_return next_id_++;
+}
+
+Task<Result<FileId>> FileIdAllocator::ReserveBlock(Operation& operation) {
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FileId>(kNextFileIdKey));
+  // The clock only matters after etcd was restored from a backup, when the counter is too low.
+  const auto time_us = static_cast<FileId>(runner_.loop().GetUnixTimeNs() / 1000);
+  const FileId first_id = std::max({stored.value, time_us, kRootDirectoryId + 1});
+  operation.Write(kNextFileIdKey, first_id + kBlockIdCount);
+  co_return first_id;
+}
+
+}  // namespace stripeflow::meta

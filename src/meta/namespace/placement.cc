@@ -1,0 +1,155 @@
+#include "meta/namespace/placement.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "base/mix_bits.h"
+#include "protocol/placement.h"
+#include "protocol/shard_map.h"
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr std::uint32_t kDefaultStripeSize = 64 * kKiB;
+constexpr std::uint32_t kDefaultStripeCount = 64;
+
+// A delegate; with parity also a holder, and another for when the first is slow.
+std::size_t GetSpareCount(Redundancy redundancy) {
+  return redundancy == Redundancy::kParity ? 3 : 1;
+}
+
+// Consecutive files start one stripe width apart, so they overlap little. The step is coprime to
+// `server_count`, so every server starts equally many.
+std::size_t GetStartIndex(FileId id, std::size_t stripe_count, std::size_t server_count) {
+  std::size_t step = stripe_count;
+  while (std::gcd(step, server_count) != 1) ++step;
+  return id % server_count * step % server_count;
+}
+
+// Writes continue during the loss of a domain only if the server set has three.
+constexpr std::size_t kMinDomainCount = 3;
+
+// Keeps the servers that are short of space if the others have too few domains.
+void RemoveFullServers(const ClusterView& view, std::vector<ServerId>& servers) {
+  std::vector<ServerId> others = servers;
+  std::erase_if(others, [&](ServerId id) { return view.FindServer(id)->is_short_of_space; });
+  if (others.size() == servers.size()) return;
+  const Placement placement(view, {.servers = servers, .redundancy = view.settings.redundancy});
+  const std::size_t min_count =
+      view.settings.redundancy == Redundancy::kParity ? kMinDomainCount : 1;
+  if (placement.CountDomains(others) >= std::min(min_count, placement.CountDomains(servers)))
+    servers = std::move(others);
+}
+
+void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candidates,
+                       Layout& layout) {
+  std::set<DomainId> domains;
+  for (const ServerId server : layout.servers) domains.insert(view.GetDomain(server));
+  for (const ServerId server : candidates) {
+    if (domains.size() >= kMinDomainCount || layout.servers.size() == kMaxServerSetSize) break;
+    if (domains.insert(view.GetDomain(server)).second) layout.servers.push_back(server);
+  }
+}
+
+std::size_t CountDomains(const ClusterView& view, const Layout& layout) {
+  return Placement(view, layout).CountDomains(layout.servers);
+}
+
+bool MayBecomeUsable(const ServerInfo& server) {
+  return !server.HasLiveDisk() && !server.is_draining && !server.shard.is_retired;
+}
+
+// A layout is permanent, so it has room for the servers that may return. One that is not rebuilt
+// yet exposes the file to a second loss, and is added only if later writes may need its domain.
+void AddAbsentSpares(const ClusterView& view, Layout& layout) {
+  const std::size_t max_size = layout.stripe_count + GetSpareCount(layout.redundancy);
+  for (const ServerInfo& server : view.servers) {
+    if (!MayBecomeUsable(server)) continue;
+    // A truncate needs every spare, and would wait for this one without a limit.
+    if (!server.IsActing() && !CanFailOver(view, server.id)) continue;
+    if (layout.servers.size() == kMaxServerSetSize) break;
+    const std::size_t domain_count = CountDomains(view, layout);
+    layout.servers.push_back(server.id);
+    const bool adds_missing_domain =
+        domain_count < kMinDomainCount && CountDomains(view, layout) > domain_count;
+    const bool fills_spare = server.shard.is_rebuilt && layout.servers.size() <= max_size;
+    if (!adds_missing_domain && !fills_spare) layout.servers.pop_back();
+  }
+}
+
+}  // namespace
+
+bool LacksMostServers(const ClusterView& view) {
+  Layout layout{.redundancy = Redundancy::kParity};
+  std::vector<ServerId> live_servers;
+  std::vector<ServerId> down_servers;
+  for (const ServerInfo& server : view.servers) {
+    if (server.is_draining || server.shard.is_rebuilt) continue;
+    layout.servers.push_back(server.id);
+    (server.HasLiveDisk() ? live_servers : down_servers).push_back(server.id);
+  }
+  const Placement placement(view, layout);
+  return placement.CountDomains(down_servers) > 1 &&
+         (live_servers.size() <= down_servers.size() ||
+          placement.CountDomains(live_servers) < kMinDomainCount);
+}
+
+bool LacksDomainOfDownServer(const ClusterView& view, const Layout& layout) {
+  if (!view.has_failover) return false;
+  const std::size_t domain_count = CountDomains(view, layout);
+  if (domain_count >= kMinDomainCount) return false;
+  Layout wider_layout = layout;
+  for (const ServerInfo& server : view.servers) {
+    if (MayBecomeUsable(server) &&
+        std::ranges::find(layout.servers, server.id) == layout.servers.end())
+      wider_layout.servers.push_back(server.id);
+  }
+  return CountDomains(view, wider_layout) > domain_count;
+}
+
+Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t stripe_size,
+                            std::uint32_t stripe_count) {
+  Layout layout{.stripe_size = stripe_size != 0 ? stripe_size : kDefaultStripeSize,
+                .redundancy = view.settings.redundancy};
+  SF_RETURN_IF_ERROR(ValidateStriping({stripe_size, stripe_count}));
+  std::vector<ServerId> usable;
+  for (const ServerInfo& server : view.servers) {
+    if (server.HasLiveDisk() && !server.is_draining) usable.push_back(server.id);
+  }
+  RemoveFullServers(view, usable);
+  const std::size_t required_count = layout.redundancy == Redundancy::kParity ? 2 : 1;
+  if (usable.size() < required_count) {
+    return MakeError(kMetaUnavailableError,
+                     "a new file needs {} storage servers that are live and not draining, but the "
+                     "cluster has {}",
+                     required_count, usable.size());
+  }
+  layout.stripe_count = std::min(stripe_count != 0 ? stripe_count : kDefaultStripeCount,
+                                 static_cast<std::uint32_t>(usable.size()));
+  const std::size_t set_size = std::min(
+      {layout.stripe_count + GetSpareCount(layout.redundancy), usable.size(), kMaxServerSetSize});
+  const std::size_t start_index = GetStartIndex(id, layout.stripe_count, usable.size());
+  usable = InterleaveDomains(view, std::move(usable));
+  // clang 14 cannot compile the std::ranges::subrange that std::ranges::rotate returns.
+  std::rotate(usable.begin(), usable.begin() + start_index, usable.end());
+  // A lost server's data is rebuilt on the spares, so they must not always be its neighbors.
+  if (set_size < usable.size()) {
+    const auto others = usable.begin() + layout.stripe_count;
+    std::rotate(others, others + MixBits(id) % (usable.size() - layout.stripe_count), usable.end());
+  }
+  layout.servers.assign(usable.begin(), usable.begin() + set_size);
+  if (layout.redundancy != Redundancy::kParity) return layout;
+  const bool has_domains = view.CountDomains() != 1;
+  if (has_domains) AddMissingDomains(view, std::span(usable).subspan(set_size), layout);
+  if (has_domains && IsWithinOneDomain(view, layout)) {
+    return MakeError(kMetaUnavailableError,
+                     "a new file needs 2 failure domains, but only \"{}\" has servers that are "
+                     "live and not draining",
+                     view.FindServer(usable[0])->domain.name);
+  }
+  AddAbsentSpares(view, layout);
+  return layout;
+}
+
+}  // namespace stripeflow::meta

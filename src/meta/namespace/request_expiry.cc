@@ -1,0 +1,51 @@
+#include "meta/namespace/request_expiry.h"
+
+namespace stripeflow::meta {
+
+Task<Status> RequestExpiry::ExpireNextSlice() {
+  for (; !samples_.empty() && clock_.Now() - samples_.front().time >= kMinRetentionTime;
+       samples_.pop_front()) {
+    expired_revision_ = samples_.front().revision;
+  }
+  constexpr std::uint64_t kSliceIdCount = UINT64_MAX / kSliceCount + 1;
+  KeyRange slice =
+      kRequests.GetRange(next_slice_index_ * kSliceIdCount, kMaxTransactionOperationCount / 2);
+  next_slice_index_ = (next_slice_index_ + 1) % kSliceCount;
+  if (next_slice_index_ != 0) slice.end = kRequests.GetKey(next_slice_index_ * kSliceIdCount);
+  Transaction read{.reads = {std::move(slice), {kRequestEpochKey}}};
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
+    const RangeResult& page = result.ranges[0];
+    SF_CO_ASSIGN_OR_RETURN(const auto epoch, DecodeStored<Marker>(result.ranges[1]));
+    Transaction deletion;
+    for (const KeyValue& entry : page.entries) {
+      if (entry.revision > expired_revision_) continue;
+      deletion.deletions.push_back({entry.key});
+      // Unlike an outcome, a fence may be rewritten meanwhile.
+      if (kRequests.ParseId(entry.key, 1) >= kFirstSequenceFenceId) {
+        deletion.comparisons.push_back({entry.key, entry.revision});
+      }
+      if (entry.revision > epoch.revision)
+        deletion.puts = {{kRequestEpochKey, EncodeValue(Marker())}};
+    }
+    if (deletion.has_writes()) SF_CO_RETURN_IF_ERROR(co_await store_.Execute(deletion));
+    // A client's outcomes are in the order of their age, so a page without an expired one ends its
+    // part of this step.
+    if (page.has_more && !deletion.has_writes()) {
+      read.reads[0].key = kRequests.GetChildRange(kRequests.ParseId(page.entries.back().key)).end;
+    } else if (page.has_more) {
+      read.reads[0].key = GetNextKey(page.entries.back().key);
+    } else {
+      samples_.push_back({clock_.Now(), result.revision});
+      co_return Status();
+    }
+  }
+}
+
+Task<Result<RequestEpochReply>> GetRequestEpoch(Operation& operation,
+                                                const GetRequestEpochRequest& /*request*/) {
+  SF_CO_ASSIGN_OR_RETURN(const auto epoch, co_await operation.Read<Marker>(kRequestEpochKey));
+  co_return RequestEpochReply{epoch.revision};
+}
+
+}  // namespace stripeflow::meta

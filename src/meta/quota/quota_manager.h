@@ -1,0 +1,34 @@
+#pragma once
+
+#include "client/engine.h"
+#include "meta/quota/usage_counter.h"
+#include "meta_client/meta_client.h"
+
+namespace stripeflow::meta {
+
+// Stores the limits of users, and reports them with their usage.
+class QuotaManager {
+ public:
+  // The size queries get their cluster view from the service at `own_address`.
+  QuotaManager(OperationRunner& runner, Network& network, const Credentials& credentials,
+               const std::string& own_address);
+
+  Task<Result<QuotaReply>> Get(GetQuotaRequest request);
+  static Task<Result<EmptyReply>> Set(Operation& operation, const SetQuotaRequest& request);
+
+ private:
+  using LimitTable = std::map<std::uint32_t, QuotaAmount>;
+
+  // Returns the stored limits of `subject`, and the default ones.
+  Task<Result<LimitTable>> ReadLimits(UsageCounter::Subject subject);
+  Task<Result<std::uint64_t>> QuerySize(const FileInfo& file);
+  Task<Result<std::vector<TimePoint>>> QueryChanges(ServerId server,
+                                                    const std::vector<const FileInfo*>& files);
+
+  OperationRunner& runner_;
+  MetaClient meta_;
+  ClientEngine engine_;
+  UsageCounter counter_;
+};
+
+}  // namespace stripeflow::meta

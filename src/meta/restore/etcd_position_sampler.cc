@@ -1,0 +1,90 @@
+#include "meta/restore/etcd_position_sampler.h"
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr Duration kRetryDelay = 5ms;
+constexpr Duration kSampleTimeout = 2s;
+
+bool IsChange(const Put& put) {
+  return !put.key.starts_with(kServerLeases.prefix) &&
+         !put.key.starts_with(kSessionLeases.prefix) && !put.key.starts_with(kLogPositions.prefix);
+}
+
+}  // namespace
+
+EtcdPositionSampler::EtcdPositionSampler(EventLoop& loop, RollbackGuard& guard,
+                                         KeyValueDatabase& database, EtcdPositionExchange& exchange,
+                                         std::uint64_t cluster_id)
+    : loop_(loop),
+      guard_(guard),
+      database_(database),
+      exchange_(exchange),
+      cluster_id_(cluster_id),
+      writer_id_(loop.GenerateRandom()),
+      sampled_(loop) {
+  exchange.SetClusterId(cluster_id);
+}
+
+Task<Result<TransactionResult>> EtcdPositionSampler::Execute(Transaction transaction) {
+  const bool is_change = std::ranges::any_of(transaction.puts, IsChange);
+  if (is_change) {
+    transaction.puts.push_back({kLastWriterKey, EncodeValue(writer_id_)});
+    transaction.puts.push_back({kWriters.GetKey(writer_id_), EncodeValue(Marker())});
+  } else {
+    transaction.reads.push_back({kLastWriterKey});
+  }
+  const std::uint64_t generation = guard_.generation();
+  Result<TransactionResult> result = co_await guard_.Execute(std::move(transaction));
+  if (!result.ok() || !result->is_applied) co_return result;
+  EtcdChange change{generation, result->revision, writer_id_};
+  if (!is_change) {
+    SF_CO_ASSIGN_OR_RETURN(const auto writer, DecodeStored<std::uint64_t>(result->ranges.back()));
+    result->ranges.pop_back();
+    change = {generation, writer.revision, writer.value};
+  }
+  if (result->term != term_ || guard_.generation() != generation_) {
+    term_ = result->term;
+    generation_ = guard_.generation();
+    // After a restore, the revision may be lower than before.
+    required_revision_ = sampled_revision_ = 0;
+  }
+  // Each term gets a position, even if the database has no kLastWriterKey yet.
+  SF_CO_RETURN_IF_ERROR(co_await WaitForSample(std::max<Revision>(change.revision, 1)));
+  if (guard_.NoteChange(change))
+    exchange_.Advance({.cluster_id = cluster_id_, .last_change = change});
+  co_return result;
+}
+
+Task<Status> EtcdPositionSampler::WaitForSample(Revision revision) {
+  if (sampled_revision_ >= revision) co_return Status();
+  const TimePoint deadline = deadline_ = loop_.Now() + kSampleTimeout;
+  required_revision_ = std::max(required_revision_, revision);
+  if (worker_.size() == 0) worker_.Spawn(SamplePositions());
+  while (sampled_revision_ < revision) {
+    if (loop_.Now() >= deadline) {
+      co_return MakeError(kMetaUnavailableError,
+                          "etcd has not reported the log position of revision={}", revision);
+    }
+    co_await sampled_.WaitUntil(deadline);
+  }
+  co_return Status();
+}
+
+Task<> EtcdPositionSampler::SamplePositions() {
+  while (sampled_revision_ < required_revision_ && loop_.Now() < deadline_) {
+    const std::uint64_t generation = generation_;
+    const Revision expected_revision = required_revision_;
+    const Result<DatabaseStatus> status = co_await database_.GetStatus();
+    if (guard_.is_rolled_back()) co_return;
+    if (status.ok()) exchange_.Advance({cluster_id_, generation, status->revision, status->entry});
+    if (status.ok() && generation == generation_) {
+      sampled_revision_ = std::max(sampled_revision_, status->revision);
+      sampled_.NotifyAll();
+    }
+    // A member may answer before it has applied the change.
+    if (!status.ok() || status->revision < expected_revision) co_await SleepFor(loop_, kRetryDelay);
+  }
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,342 @@
+#include "meta/restore/restore_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <set>
+
+#include "meta/events/event_compactor.h"
+#include "meta/restore/membership_snapshot.h"
+#include "meta/restore/skipped_files.h"
+#include "protocol/placement.h"
+
+namespace stripeflow::meta {
+namespace {
+
+// The reports lag etcd by a few seconds. These exceed what it can have issued in that time.
+constexpr Incarnation kIncarnationGap = 1024;
+constexpr Revision kRevisionGap = 4096;
+// Each server takes up to seven operations.
+constexpr std::size_t kBatchServerCount = kMaxTransactionOperationCount / 8;
+
+struct ReportRecord {
+  Incarnation incarnation = 0;
+  bool has_snapshot = false;
+  SF_FIELDS(incarnation, has_snapshot)
+};
+
+// The disk with the latest registration among those that have reported for one server.
+struct ReportedDisk {
+  std::uint64_t id = 0;
+  Incarnation incarnation = 0;
+  bool has_snapshot = false;  // On any of those disks.
+};
+using ReporterMap = std::map<std::uint64_t, ReportedDisk>;
+
+ReporterMap ParseReports(const RangeResult& reports) {
+  ReporterMap reporters;
+  for (const KeyValue& report : reports.entries) {
+    const Result<ReportRecord> record = DecodeValue<ReportRecord>(report);
+    if (!record.ok()) continue;  // It has an earlier format, so its server reports again.
+    ReportedDisk& disk = reporters[kRestoreReports.ParseId(report.key)];
+    disk.has_snapshot |= record->has_snapshot;
+    if (record->incarnation <= disk.incarnation) continue;
+    disk.id = kRestoreReports.ParseId(report.key, 1);
+    disk.incarnation = record->incarnation;
+  }
+  return reporters;
+}
+
+// Repeats the registration of a replacement that is later than the snapshot.
+void AddReplacement(SnapshotEntry& entry, const ReportedDisk& disk,
+                    std::vector<SkippedFiles>& skipped_files) {
+  ServerRecord& record = entry.server;
+  if (disk.id == record.disk_id || disk.incarnation <= record.incarnation) return;
+  record.disk_id = disk.id;
+  record.incarnation = disk.incarnation;
+  record.is_degraded = !entry.shard.state.is_rebuilt;
+  record.repair.reset();
+  const auto skipped = std::ranges::find(skipped_files, entry.id, &SkippedFiles::server);
+  if (skipped != skipped_files.end()) skipped->stale_incarnation = disk.incarnation;
+}
+
+// Returns the servers that have not reported, unless the other reports are sufficient. Those of one
+// domain never are: its disks may have been replaced, which only another domain's snapshot shows.
+std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
+                                         const ReporterMap& reporters, Redundancy redundancy) {
+  std::vector<SnapshotEntry> members = snapshot.entries;
+  std::erase_if(members, [](const SnapshotEntry& entry) {
+    return entry.server.is_removed || entry.shard.state.is_retired;
+  });
+  const bool has_domains = std::ranges::any_of(members, [&](const SnapshotEntry& entry) {
+    return entry.domain.name != members.front().domain.name;
+  });
+  std::vector<ServerId> missing_servers;
+  std::set<std::string> domains;
+  std::set<std::string> reported_domains;
+  std::set<std::string> missing_domains;
+  for (const SnapshotEntry& entry : members) {
+    const std::string domain = has_domains ? entry.domain.name : std::to_string(entry.id);
+    domains.insert(domain);
+    if (reporters.contains(entry.id)) {
+      if (reporters.at(entry.id).has_snapshot) reported_domains.insert(domain);
+    } else if (!entry.shard.state.is_rebuilt) {
+      missing_servers.push_back(entry.id);
+      missing_domains.insert(domain);
+    }
+  }
+  const bool is_covered = missing_domains.size() == 1 || redundancy == Redundancy::kNone;
+  if (is_covered && reported_domains.size() > 1 && 2 * reported_domains.size() >= domains.size())
+    return {};
+  return missing_servers;
+}
+
+// The disk may lack events that only the lost etcd had, and the writes of a failover that no report
+// shows. A repair that is not degraded finds both, and counts as no loss.
+void OrderFullRepair(ServerRecord& record, FileId file_id_limit) {
+  if (!record.repair || record.repair->stale_incarnation == 0) {
+    record.repair = {.stale_incarnation = record.incarnation + 1, .file_id_limit = file_id_limit};
+  }
+  record.repair_view_revision = 0;
+}
+
+// Makes the server look stopped, above every incarnation that it may have had.
+void EndIncarnations(SnapshotEntry& entry, bool has_reported) {
+  ServerRecord& record = entry.server;
+  record.incarnation = std::min(record.incarnation + kIncarnationGap, kMaxIncarnation);
+  record.is_live = false;
+  record.is_expired = record.is_shut_down = true;
+  // A disk that was about to return may have served since. Only its own report shows that.
+  ShardState& state = entry.shard.state;
+  if (!has_reported && (state.is_recalled || state.acting_owner == kNoServer)) {
+    state.is_rebuilt = false;
+  }
+}
+
+void WriteEntry(Operation& operation, SnapshotEntry entry,
+                const std::vector<SkippedFiles>& skipped_files) {
+  const auto write_or_delete = [&](const Table& table, bool exists, const auto& value) {
+    if (exists && !entry.server.is_removed) {
+      operation.Write(table.GetKey(entry.id), value);
+    } else {
+      operation.Delete(table.GetKey(entry.id));
+    }
+  };
+  WriteServer(operation, entry.id, entry.server);
+  entry.domain.regrouped_revision = entry.is_regrouped ? kCommitRevision : 0;
+  write_or_delete(kShards, true, entry.shard);
+  write_or_delete(kServerLeases, true, ServerProgress{.position = entry.position});
+  write_or_delete(kDomains, !entry.domain.name.empty(), entry.domain);
+  write_or_delete(kSingleDomainServers, entry.has_single_domain_file, Marker());
+  const auto skipped = std::ranges::find(skipped_files, entry.id, &SkippedFiles::server);
+  const bool has_skipped_files = skipped != skipped_files.end();
+  write_or_delete(kSkippedFiles, has_skipped_files, has_skipped_files ? *skipped : SkippedFiles());
+}
+
+// The files that the backup lacks have ids below the clock, which ids follow. etcd's floor is no
+// lower bound, since it may have risen between the rollback and its acceptance.
+Task<Status> RetainUnknownFiles(Operation& operation, RestoreRecord& restore, const Clock& clock) {
+  SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
+  FileIdRange& range = restore.retained_ids;
+  range = {0, std::max(next_id.value, static_cast<FileId>(clock.GetUnixTimeNs() / 1000))};
+  operation.Write(kNextFileIdKey, range.end);
+  co_return Status();
+}
+
+Task<Result<EmptyReply>> StoreReport(Operation& operation, const ReportMembershipRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  if (!restore.value.is_pending || restore.value.rewritten_count != 0) co_return EmptyReply();
+  const auto snapshot = DecodeValue<MembershipSnapshot>({.value = request.snapshot});
+  const bool has_snapshot = snapshot.ok() && snapshot->format_version <= kFormatVersion &&
+                            snapshot->cluster_id == request.cluster_id;
+  operation.Write(kRestoreReports.GetKey(request.server, request.disk_id),
+                  ReportRecord{request.disk_incarnation, has_snapshot});
+  if (!has_snapshot) co_return EmptyReply();
+  SF_CO_ASSIGN_OR_RETURN(const auto latest,
+                         co_await operation.Read<MembershipSnapshot>(kRestoreSnapshotKey));
+  if (std::pair(snapshot->generation, snapshot->revision) >
+      std::pair(latest.value.generation, latest.value.revision)) {
+    operation.Write(kRestoreSnapshotKey, *snapshot);
+  }
+  co_return EmptyReply();
+}
+
+}  // namespace
+
+Task<Result<MembershipSnapshotReply>> RestoreManager::GetSnapshot() {
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+  const Semaphore::Permit permit = co_await snapshot_mutex_.Acquire();
+  const TimePoint now = runner_.loop().Now();
+  if (snapshot_revision_ < view->revision || now - snapshot_time_ > kHeartbeatInterval) {
+    SF_CO_ASSIGN_OR_RETURN(const MembershipSnapshot snapshot,
+                           co_await ReadMembershipSnapshot(runner_.store(), views_));
+    snapshot_revision_ = snapshot.revision;
+    snapshot_time_ = now;
+    encoded_snapshot_ = EncodeValue(snapshot);
+  }
+  co_return MembershipSnapshotReply{encoded_snapshot_};
+}
+
+Task<Result<EmptyReply>> RestoreManager::CheckSnapshotsSaved(WaitForSnapshotsRequest request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+  const KeyRange range = kServerLeases.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult leases, co_await ReadRange(runner_.store(), range));
+  const bool has_domains = view->CountDomains() > 1;
+  const bool has_parity = view->settings.redundancy == Redundancy::kParity;
+  std::set<DomainId> saved_domains;
+  std::set<DomainId> unsaved_domains;
+  std::map<DomainId, ServerId> pending_servers;
+  bool awaits_live_server = false;
+  for (const KeyValue& lease : leases.entries) {
+    const auto id = static_cast<ServerId>(kServerLeases.ParseId(lease.key));
+    const ServerInfo* server = view->FindServer(id);
+    if (server == nullptr || id == request.excluded_server) continue;
+    const bool is_awaited = request.awaits_down_servers && !server->shard.is_rebuilt;
+    SF_CO_ASSIGN_OR_RETURN(const ServerProgress progress, DecodeValue<ServerProgress>(lease));
+    const DomainId domain = has_domains ? server->GetDomain() : id;
+    const bool is_saved = progress.view_revision >= request.view_revision;
+    if (!is_saved && !server->shard.is_retired) unsaved_domains.insert(domain);
+    if (!server->HasLiveDisk() && !is_awaited) continue;
+    if (is_saved) {
+      saved_domains.insert(domain);
+    } else {
+      pending_servers[domain] = id;
+      awaits_live_server |= server->HasLiveDisk();
+    }
+  }
+  // The domains must include a reporter of each set that FindAwaitedServers accepts.
+  if (!has_parity)
+    std::erase_if(saved_domains, [&](DomainId id) { return pending_servers.contains(id); });
+  const std::size_t domain_count = has_domains ? view->CountDomains() : view->servers.size();
+  // Each of two domains has a reporter.
+  if (domain_count == 2 && unsaved_domains.size() == 1 && !awaits_live_server)
+    co_return EmptyReply();
+  if (pending_servers.empty() || saved_domains.size() > (has_parity ? 1 : domain_count / 2)) {
+    co_return EmptyReply();
+  }
+  co_return MakeError(kMetaUnavailableError, "server={} has not saved the view of revision={}",
+                      pending_servers.begin()->second, request.view_revision);
+}
+
+Task<Result<EmptyReply>> RestoreManager::AddReport(ReportMembershipRequest request) {
+  if (request.cluster_id != views_.settings().cluster_id) {
+    co_return MakeError(EMEDIUMTYPE, "cluster_id={:x} is not this cluster's", request.cluster_id);
+  }
+  const KeyRange key{kRestoreReports.GetKey(request.server, request.disk_id)};
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult report, co_await ReadRange(runner_.store(), key));
+  if (!ParseReports(report).empty() || !guard_.is_restore_pending()) co_return EmptyReply();
+  const Revision revision =
+      std::min(std::max(request.witness.lease_revision, request.witness.event_revision),
+               std::numeric_limits<Revision>::max() - kRevisionGap);
+  SF_CO_RETURN_IF_ERROR(co_await guard_.RaiseRevision(revision + kRevisionGap));
+  auto update = runner_.Run<EmptyReply>(
+      [&](Operation& operation) { return StoreReport(operation, request); });
+  co_return co_await update;
+}
+
+Task<Status> RestoreManager::FinishIfReady(MigrationManager& migrations) {
+  if (!guard_.is_restore_pending()) co_return Status();
+  const TimePoint now = runner_.loop().Now();
+  const Duration lease_duration = views_.settings().GetLeaseDuration();
+  if (std::exchange(pending_generation_, guard_.generation()) != guard_.generation()) {
+    // The margin allows for clocks that run at different rates.
+    lease_end_time_ = now + lease_duration + lease_duration / 10;
+  }
+  if (now < lease_end_time_) co_return Status();
+  SF_CO_RETURN_IF_ERROR(co_await migrations.ApplyStagedReplacements(runner_));
+  auto rewrite = runner_.Run<std::vector<ServerId>>(
+      [this](Operation& operation) { return RewriteNextServers(operation); });
+  SF_CO_ASSIGN_OR_RETURN(const std::vector<ServerId> awaited_servers, co_await rewrite);
+  if (!awaited_servers.empty() && now >= next_log_time_) {
+    spdlog::warn(
+        "the restore waits for the start of servers=[{}]; start one whose disk is lost with "
+        "\"stripeflow server replace --accept-data-loss\"",
+        fmt::join(awaited_servers, ","));
+    next_log_time_ = now + lease_duration;
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation& operation) {
+  std::vector<ServerId> awaited_servers;
+  SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  RestoreRecord& restore = stored.value;
+  if (!restore.is_pending || restore.generation != pending_generation_) co_return awaited_servers;
+  const KeyRange report_range = kRestoreReports.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const auto reports, co_await ReadRange(operation.store(), report_range));
+  const ReporterMap reporters = ParseReports(reports);
+  SF_CO_ASSIGN_OR_RETURN(auto latest,
+                         co_await operation.Read<MembershipSnapshot>(kRestoreSnapshotKey));
+  MembershipSnapshot& snapshot = latest.value;
+  if (restore.rewritten_count == 0) {
+    SF_CO_ASSIGN_OR_RETURN(const MembershipSnapshot backup,
+                           co_await ReadMembershipSnapshot(runner_.store(), views_));
+    snapshot = MergeSnapshots(backup, std::move(snapshot));
+    awaited_servers = FindAwaitedServers(snapshot, reporters, views_.settings().redundancy);
+    if (!awaited_servers.empty()) co_return awaited_servers;
+    SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore, runner_.loop()));
+    SF_CO_RETURN_IF_ERROR(co_await FindRestoredFiles(operation, snapshot));
+    for (SnapshotEntry& entry : snapshot.entries) {
+      // Without a reported snapshot, the repair of the replacement may have ended long ago.
+      if (snapshot.revision != 0 && reporters.contains(entry.id))
+        AddReplacement(entry, reporters.at(entry.id), snapshot.skipped_files);
+    }
+    if (snapshot.has_domain_change) operation.Write(kDomainChangeKey, Marker());
+  }
+
+  const std::size_t end =
+      std::min(restore.rewritten_count + kBatchServerCount, snapshot.entries.size());
+  for (; restore.rewritten_count < end; ++restore.rewritten_count) {
+    SnapshotEntry entry = snapshot.entries[restore.rewritten_count];
+    const bool is_acting = entry.shard.state.acting_owner != kNoServer;
+    operation.Write(kRestoredDisks.GetKey(entry.id),
+                    is_acting ? entry.shard.disk_incarnation : entry.server.incarnation);
+    EndIncarnations(entry, reporters.contains(entry.id));
+    if (!entry.shard.state.is_rebuilt) OrderFullRepair(entry.server, restore.retained_ids.end);
+    WriteEntry(operation, std::move(entry), snapshot.skipped_files);
+  }
+  restore.is_pending = end < snapshot.entries.size();
+  if (restore.is_pending) {
+    operation.Write(kRestoreSnapshotKey, snapshot);
+  } else {
+    operation.Delete(kRestoreSnapshotKey);
+    operation.transaction().deletions.push_back(report_range);
+  }
+  operation.Write(kRestoreKey, restore);
+  operation.Write(kMembershipKey, Marker());
+  co_return awaited_servers;
+}
+
+Task<Result<EmptyReply>> CheckNotRestored(KeyValueStore& store, CheckNotRestoredRequest request) {
+  const KeyRange range = kRevisionFloors.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult floors, co_await ReadRange(store, range));
+  const auto is_later = [&](const KeyValue& floor) {
+    return std::cmp_greater(kRevisionFloors.ParseId(floor.key), request.revision);
+  };
+  if (std::ranges::none_of(floors.entries, is_later)) co_return EmptyReply();
+  co_return MakeError(EIO, "a restore of etcd may have lost the change at revision={}",
+                      request.revision);
+}
+
+Task<Result<EmptyReply>> ReleaseRetainedFiles(ViewCache& views, Operation& operation,
+                                              const ReleaseRetainedFilesRequest& /*request*/) {
+  SF_CO_ASSIGN_OR_RETURN(auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  if (!std::exchange(restore.value.retained_ids, {}).empty()) {
+    operation.Write(kRestoreKey, restore.value);
+    SF_CO_RETURN_IF_ERROR(co_await ForgetSkippedFiles(operation));
+    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
+    operation.Watch(kMembershipKey, view->revision);
+    const auto may_read_holes = [&](const ServerInfo& server) {
+      return MaySkipDamagedFiles(*view, server.id);
+    };
+    if (std::ranges::none_of(view->servers, may_read_holes)) co_return EmptyReply();
+    // Only the servers with a record of such a file have got its deletion. Behind the horizon, all
+    // raise their watermarks past it.
+    SF_CO_ASSIGN_OR_RETURN(const auto last_event, co_await operation.Read<Marker>(kLastEventKey));
+    operation.Write(kEventHorizonKey, Revision{last_event.revision + 1});
+    operation.Write(kLastEventKey, Marker());
+  }
+  co_return EmptyReply();
+}
+
+}  // namespace stripeflow::meta

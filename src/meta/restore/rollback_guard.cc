@@ -1,0 +1,267 @@
+#include "meta/restore/rollback_guard.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "etcd/rollback_record.h"
+#include "meta/namespace/file_id_floor.h"
+#include "meta/restore/revision_mapper.h"
+
+namespace stripeflow::meta {
+
+Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) {
+  if (is_rolled_back()) co_return MakeRollbackError();
+  if (!has_polled_) co_return MakeError(kMetaUnavailableError, "etcd has not answered yet");
+  const bool is_unconditional = transaction.comparisons.empty();
+  // What another service has found stops this one at once.
+  transaction.comparisons.push_back({kRollbackKey, record_revision_});
+  transaction.comparisons.push_back(
+      {kWriters.GetKey(last_change_.writer_id), last_change_.revision, /*is_lower_bound=*/true});
+  const std::uint64_t term = term_;
+  SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(std::move(transaction)));
+  NoteResult(result);
+  if (is_rolled_back()) co_return MakeRollbackError();
+  if (result.term != term || (is_unconditional && !result.is_applied)) {
+    co_return MakeError(kMetaUnavailableError,
+                        "etcd at term={} must be checked for a rollback again", result.term);
+  }
+  co_return result;
+}
+
+Task<Status> RollbackGuard::Poll() {
+  const EtcdChange change = last_change_;
+  Transaction read{.reads = {{kRollbackKey}, {kWriters.GetKey(change.writer_id)}, {kRestoreKey}}};
+  const bool reads_leases = !is_confirmed_ || !is_confirmed_by_majority_;
+  if (reads_leases) {
+    read.reads.insert(read.reads.end(), {kServerLeases.GetRange(),
+                                         kServers.GetRange(),
+                                         kShards.GetRange(),
+                                         {kFileIdFloorKey},
+                                         {kNextFileIdKey}});
+  }
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(std::move(read)));
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
+  SF_CO_ASSIGN_OR_RETURN(const auto writer, DecodeStored<Marker>(result.ranges[1]));
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges[2]));
+  NoteResult(result);
+  if (stored.value.generation > generation_) {
+    SF_CO_RETURN_IF_ERROR(co_await StartGeneration(stored.value.generation));
+    co_return co_await Poll();
+  }
+  if (stored.value.generation < generation_) {
+    NoteRollback(
+        fmt::format("its generation={} is below generation={}, which a metadata service "
+                    "has seen",
+                    stored.value.generation, generation_));
+  }
+  if (change.generation == generation_ && writer.revision < change.revision) {
+    NoteRollback(fmt::format(
+        "it lacks the change at revision={}, which a metadata service has seen", change.revision));
+  }
+  if (has_unpublished_rollback_ && stored.value.description.empty()) {
+    const RollbackRecord record{stored.value.generation, rollback_description_,
+                                loop_.GetUnixTimeNs()};
+    const Transaction write{.comparisons = {{kRollbackKey, stored.revision}},
+                            .puts = {{kRollbackKey, EncodeValue(record)}}};
+    co_return (co_await store_.Execute(write)).status();
+  }
+  has_unpublished_rollback_ = false;
+  rollback_description_ = stored.value.description;
+  record_revision_ = stored.revision;
+  has_polled_ = true;
+  is_restore_pending_ = restore.value.is_pending;
+  if (is_rolled_back() || is_restore_pending_) {
+    WithdrawConfirmation();
+    co_return Status();
+  }
+  if (reads_leases) {
+    Revision floor_revision = 0;
+    for (const KeyValue& next_id : result.ranges[7].entries)
+      floor_revision = next_id.creation_revision;
+    for (const KeyValue& floor : result.ranges[6].entries) floor_revision = floor.revision;
+    CountRenewals(result.ranges[3].entries, result.ranges[4].entries, result.ranges[5].entries,
+                  result.revision, floor_revision);
+  }
+  co_return Status();
+}
+
+Status RollbackGuard::CheckConfirmed() const {
+  if (is_rolled_back()) return MakeRollbackError();
+  if (is_confirmed_) return {};
+  if (is_restore_pending_) return MakePendingRestoreError();
+  return MakeError(kMetaUnavailableError,
+                   "waiting for storage servers to confirm that etcd at revision={} is current",
+                   start_revision_);
+}
+
+Task<Status> RollbackGuard::CheckWitness(SnapshotStore& snapshot, ServerId server,
+                                         EtcdWitness witness) {
+  const std::string lease_key = kServerLeases.GetKey(server);
+  const std::string server_key = kServers.GetKey(server);
+  std::vector<KeyRange> keys = {{lease_key},        {server_key},  {kLastEventKey},
+                                {kLastMutationKey}, {kRestoreKey}, {kNextFileIdKey}};
+  const EtcdChange& change = witness.last_change;
+  const std::string writer_key = kWriters.GetKey(change.writer_id);
+  keys.push_back({writer_key});
+  SF_CO_RETURN_IF_ERROR(co_await snapshot.Prefetch(std::move(keys)));
+  SF_CO_ASSIGN_OR_RETURN(const auto writer, co_await ReadValue<Marker>(snapshot, writer_key));
+  if (change.generation >= generation_ && writer.revision < change.revision) {
+    NoteRollback(fmt::format("it lacks the change at revision={}, but server={} has seen it",
+                             change.revision, server));
+    co_return MakeRollbackError();
+  }
+  if (witness.generation < generation_) {
+    co_return co_await RaiseRevision(std::max(witness.lease_revision, witness.event_revision));
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadValue<ServerRecord>(snapshot, server_key));
+  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await ReadValue<ServerProgress>(snapshot, lease_key));
+  SF_CO_ASSIGN_OR_RETURN(const auto event, co_await ReadValue<Marker>(snapshot, kLastEventKey));
+  // Only this server's own calls raise the revision of its lease, so other writes hide nothing.
+  const EtcdWitness stored{generation_, lease.revision, event.revision};
+  if (record.value.is_removed ||
+      (witness.generation == stored.generation && witness.lease_revision <= stored.lease_revision &&
+       witness.event_revision <= stored.event_revision)) {
+    co_return Status();
+  }
+  NoteRollback(fmt::format("it has {}, but server={} has seen {}", stored.ToString(), server,
+                           witness.ToString()));
+  co_return MakeRollbackError();
+}
+
+bool RollbackGuard::NoteChange(const EtcdChange& change) {
+  if (!is_confirmed_ || is_rolled_back() || change.generation != generation_) return false;
+  last_change_ = std::max(last_change_, change);
+  return true;
+}
+
+Task<Result<EmptyReply>> RollbackGuard::AcceptRestore(bool keeps_staged_replacements) {
+  OperationRunner runner(loop_, store_);
+  auto accept = runner.Run<EmptyReply>([&](Operation& operation) -> Task<Result<EmptyReply>> {
+    SF_CO_ASSIGN_OR_RETURN(const auto stored,
+                           co_await operation.Read<RollbackRecord>(kRollbackKey));
+    if (keeps_staged_replacements && (is_rolled_back() || !stored.value.description.empty())) {
+      co_return MakeRollbackError();
+    }
+    // The clock orders it after the generations that the backup lacks.
+    const std::int64_t now_ns = loop_.GetUnixTimeNs();
+    const std::uint64_t generation = std::max(static_cast<std::uint64_t>(now_ns / 1000),
+                                              std::max(stored.value.generation, generation_) + 1);
+    // Staged replacements discard no history, so an etcd member that is down has not diverged.
+    const std::int64_t rollback_time_ns =
+        keeps_staged_replacements ? stored.value.unix_time_ns : now_ns;
+    operation.Write(kRollbackKey, RollbackRecord{generation, "", rollback_time_ns});
+    // etcd commits less than one transaction in a microsecond, so this exceeds the lost revisions.
+    operation.Write(kRevisionFloors.GetKey(generation), Marker());
+    SF_CO_ASSIGN_OR_RETURN(const auto earlier, co_await operation.Read<RestoreRecord>(kRestoreKey));
+    operation.Write(kRestoreKey, RestoreRecord{.generation = generation,
+                                               .is_pending = true,
+                                               .retained_ids = earlier.value.retained_ids});
+    operation.transaction().deletions.push_back(kRestoreReports.GetRange());
+    if (!keeps_staged_replacements)
+      operation.transaction().deletions.push_back(kStagedReplacements.GetRange());
+    operation.Write(kMembershipKey, Marker());
+    co_return EmptyReply();
+  });
+  co_return co_await accept;
+}
+
+// A member that comes back with an old disk can take effect only through an election.
+void RollbackGuard::NoteResult(const TransactionResult& result) {
+  max_revision_ = std::max(max_revision_, result.revision);
+  if (std::exchange(term_, result.term) != result.term) WithdrawConfirmation();
+}
+
+void RollbackGuard::WithdrawConfirmation() {
+  is_confirmed_ = is_confirmed_by_majority_ = false;
+  start_revision_ = 0;
+  first_renewal_time_.reset();
+}
+
+Status RollbackGuard::MakeRollbackError() const {
+  return MakeError(kMetaUnavailableError,
+                   "etcd was rolled back: {}. Bring back its current disks, or after a deliberate "
+                   "restore run \"stripeflow etcd accept-restore\"",
+                   rollback_description_);
+}
+
+void RollbackGuard::NoteRollback(std::string description) {
+  has_unpublished_rollback_ = true;
+  if (is_rolled_back()) return;
+  rollback_description_ = std::move(description);
+  spdlog::error("{}", MakeRollbackError().message());
+}
+
+Task<Status> RollbackGuard::StartGeneration(std::uint64_t generation) {
+  WithdrawConfirmation();
+  if (has_polled_) SF_CO_RETURN_IF_ERROR(co_await RaiseRevision(max_revision_));
+  generation_ = generation;
+  has_unpublished_rollback_ = false;
+  last_change_ = {};
+  co_return Status();
+}
+
+// A server with an old or empty disk confirms an old etcd, so a few servers count only after the
+// others have had the time to object. The same holds if the silent servers could be all that have
+// saved the last change.
+void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
+                                  const std::vector<KeyValue>& servers,
+                                  const std::vector<KeyValue>& shards, Revision revision,
+                                  Revision floor_revision) {
+  if (start_revision_ == 0) start_revision_ = revision;
+  std::set<std::uint64_t> renewed_ids;
+  for (const KeyValue& lease : leases) {
+    if (lease.revision > start_revision_) renewed_ids.insert(kServerLeases.ParseId(lease.key));
+  }
+  const std::size_t silent_count = std::ranges::count_if(servers, [&](const KeyValue& server) {
+    const Result<ServerRecord> record = DecodeValue<ServerRecord>(server);
+    const bool is_down = record.ok() && (record->is_expired || record->is_removed);
+    return !is_down && !renewed_ids.contains(kServers.ParseId(server.key));
+  });
+  if (!renewed_ids.empty() && !first_renewal_time_) first_renewal_time_ = loop_.Now();
+  is_confirmed_ |=
+      (2 * renewed_ids.size() >= leases.size() && silent_count < GetWitnessQuorum(leases.size())) ||
+      (first_renewal_time_ && loop_.Now() - *first_renewal_time_ > lease_duration_);
+
+  std::set<std::uint64_t> disk_server_ids;
+  for (const KeyValue& lease : leases) disk_server_ids.insert(kServerLeases.ParseId(lease.key));
+  for (const KeyValue& shard : shards) {
+    const Result<ShardRecord> record = DecodeValue<ShardRecord>(shard);
+    // The disk of a rebuilt server that is returning has seen no recent change either.
+    if (record.ok() && (record->state.acting_owner != kNoServer || record->state.is_rebuilt))
+      disk_server_ids.erase(kShards.ParseId(shard.key));
+  }
+  // Any number of new servers and empty disks can join a rolled-back etcd, and they know nothing of
+  // its lost history. The floor is not written in one, so the servers up to that write do.
+  std::set<std::uint64_t> original_server_ids;
+  for (const KeyValue& server : servers) {
+    const std::uint64_t id = kServers.ParseId(server.key);
+    if (server.creation_revision > start_revision_) disk_server_ids.erase(id);
+    if (server.creation_revision > floor_revision || !disk_server_ids.contains(id)) continue;
+    const Result<ServerRecord> record = DecodeValue<ServerRecord>(server);
+    if (!record.ok() || !record->is_degraded) original_server_ids.insert(id);
+  }
+  const auto count_renewals = [&](const std::set<std::uint64_t>& ids) -> std::size_t {
+    return std::ranges::count_if(ids, [&](std::uint64_t id) { return renewed_ids.contains(id); });
+  };
+  is_confirmed_by_majority_ |=
+      (disk_server_ids.empty() || 2 * count_renewals(disk_server_ids) > disk_server_ids.size()) &&
+      2 * count_renewals(original_server_ids) >= original_server_ids.size();
+}
+
+Task<Status> RollbackGuard::RaiseRevision(Revision target_revision) {
+  if (target_revision >= RevisionMapper::kMaxFloor) {
+    co_return MakeError(EINVAL, "revision={} is not below {}", target_revision,
+                        RevisionMapper::kMaxFloor);
+  }
+  Transaction write{
+      .puts = {{kMembershipKey, EncodeValue(Marker())}, {kLastEventKey, EncodeValue(Marker())}}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(write));
+  if (result.revision > target_revision) co_return Status();
+  // The floor of AcceptRestore is too low if the clock was set back.
+  write.puts.push_back({kRevisionFloors.GetKey(target_revision + 1), EncodeValue(Marker())});
+  co_return (co_await store_.Execute(write)).status();
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <string>
+
+#include "meta/key_value/operation.h"
+
+namespace stripeflow::meta {
+
+inline Status MakePendingRestoreError() {
+  return {kMetaUnavailableError,
+          "etcd was restored, and waits for the old leases to expire and for the storage servers "
+          "to start"};
+}
+
+// Stops the service while etcd lacks changes that it has acknowledged, as after its members came
+// back with old disks.
+//
+// Each service remembers the last change that it has seen, and each storage server stores an
+// EtcdWitness. The first service to find etcd behind one of them writes a RollbackRecord. All
+// transactions then fail, on every service, until the current disks are back or AcceptRestore
+// starts a new generation.
+class RollbackGuard final : public KeyValueStore {
+ public:
+  static constexpr Duration kPollInterval = 250ms;
+
+  // `store` must not merge transactions.
+  RollbackGuard(EventLoop& loop, KeyValueStore& store, Duration lease_duration)
+      : loop_(loop), store_(store), lease_duration_(lease_duration) {}
+
+  Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+  // Exchanges findings with the other services. Transactions fail until its first success.
+  Task<Status> Poll();
+
+  bool is_rolled_back() const { return !rollback_description_.empty(); }
+  // One service may not have seen the lost changes. So after its start and after each election,
+  // this fails until storage servers have renewed their leases, and thereby passed CheckWitness.
+  Status CheckConfirmed() const;
+  // A few servers can pass CheckConfirmed. This holds once most servers with a disk have renewed.
+  bool is_confirmed_by_majority() const { return is_confirmed_by_majority_; }
+  // Must precede each write of the lease of `server`. It prefetches that server's keys into
+  // `snapshot`.
+  Task<Status> CheckWitness(SnapshotStore& snapshot, ServerId server, EtcdWitness witness);
+  // Later transactions need an etcd that has `change`. Returns false, without an effect, while etcd
+  // is not confirmed, because the change may then belong to a history that will be discarded.
+  bool NoteChange(const EtcdChange& change);
+  std::uint64_t generation() const { return generation_; }
+  bool is_restore_pending() const { return is_restore_pending_; }
+  // RestoreManager does the rest.
+  Task<Result<EmptyReply>> AcceptRestore(bool keeps_staged_replacements = false);
+  // Lets revisions increase across an accepted restore, so that no cache or server skips a change.
+  Task<Status> RaiseRevision(Revision target_revision);
+
+ private:
+  void NoteResult(const TransactionResult& result);
+  void WithdrawConfirmation();
+  Status MakeRollbackError() const;
+  void NoteRollback(std::string description);
+  Task<Status> StartGeneration(std::uint64_t generation);
+  // `floor_revision` is that of the last rise of the floor of the file ids, or of the first id.
+  void CountRenewals(const std::vector<KeyValue>& leases, const std::vector<KeyValue>& servers,
+                     const std::vector<KeyValue>& shards, Revision revision,
+                     Revision floor_revision);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  const Duration lease_duration_;
+  std::uint64_t generation_ = 0;
+  std::uint64_t term_ = 0;
+  bool has_polled_ = false;
+  bool is_restore_pending_ = false;
+  Revision max_revision_ = 0;
+  EtcdChange last_change_;
+  Revision record_revision_ = 0;  // Of kRollbackKey.
+  std::string rollback_description_;
+  bool has_unpublished_rollback_ = false;
+  // The first revision that Poll saw since the confirmation was withdrawn, or 0.
+  Revision start_revision_ = 0;
+  std::optional<TimePoint> first_renewal_time_;
+  bool is_confirmed_ = false;
+  bool is_confirmed_by_majority_ = false;
+};
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,158 @@
+#include "redundancy/failover/fragment_relocation.h"
+
+#include "base/scope_exit.h"
+#include "redundancy/reconciler/member_fetch.h"
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kConcurrentFragmentCount = 256;
+// While clients are active, one fragment is copied at a time for this many servers. Each copy reads
+// up to 32 disks and takes longer as they get busier, so the rate falls as the load rises.
+constexpr std::size_t kServerCountPerThrottledCopy = 6;
+constexpr std::size_t kMinCopyCount = 2;
+// More run if the queued ones would otherwise take longer than this, and their calls time out.
+constexpr Duration kMaxQueueTime = kDataCallTimeout / 4;
+
+// For each of `keys`, the servers that the other parts of its groups use.
+std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState& state,
+                                                              std::span<const FragmentKey> keys) {
+  std::map<FragmentKey, std::vector<ServerId>> servers;
+  for (const FragmentKey& key : keys) servers.try_emplace(key);
+  for (const HeldGroup& held : state.groups) {
+    for (const GroupMember& member : held.group.members) {
+      const auto used = servers.find(member.fragment.GetKey());
+      if (used == servers.end()) continue;
+      used->second.push_back(held.holder);
+      for (const GroupMember& other : held.group.members) {
+        const auto known = state.fragments.find(other.fragment.GetKey());
+        if (&other == &member || known == state.fragments.end()) continue;
+        used->second.push_back(other.fragment.home);
+        used->second.push_back(state.GetLocation(known->second));
+      }
+    }
+  }
+  return servers;
+}
+
+// The probability of each server is proportional to its free space, so that they fill up together.
+ServerId ChooseByFreeSpace(EventLoop& loop, const std::vector<ServerId>& servers,
+                           const std::map<ServerId, std::uint64_t>& spare_bytes) {
+  ServerId chosen = kNoServer;
+  std::uint64_t total_weight = 0;
+  for (const ServerId server : servers) {
+    const std::uint64_t weight = spare_bytes.at(server) + 1;
+    total_weight += weight;
+    if (loop.GenerateRandom() % total_weight < weight) chosen = server;
+  }
+  return chosen;
+}
+
+}  // namespace
+
+std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState& state,
+                                             const std::vector<ServerId>& candidates,
+                                             std::span<const FragmentKey> keys) {
+  const auto used_servers = ListGroupServers(state, keys);
+  std::vector<RelocationOrder> orders;
+  orders.reserve(keys.size());
+  for (const FragmentKey& key : keys) {
+    const std::vector<ServerId> delegates = state.placement.ListDelegates(key.home, candidates);
+    std::vector<ServerId> choices = state.placement.ExcludeDomains(delegates, used_servers.at(key));
+    const auto is_full = [&](ServerId server) { return state.spare_bytes.at(server) == 0; };
+    if (!std::ranges::all_of(delegates, is_full)) std::erase_if(choices, is_full);
+    if (choices.empty()) choices = delegates;
+    const FragmentEntry& entry = state.fragments.at(key).entry;
+    const bool leaves_no_holder =
+        entry.state == FragmentState::kRemote &&
+        state.placement.ExcludeDomains(candidates, {key.home, entry.delegate}).empty();
+    orders.push_back({key, ChooseByFreeSpace(loop, choices, state.spare_bytes), leaves_no_holder});
+  }
+  return orders;
+}
+
+RelocationService::RelocationService(RedundancyContext& context)
+    : context_(context),
+      verification_permits_(context.loop, kConcurrentFragmentCount),
+      copy_permits_(context.loop, [this] { return GetCopyLimit(); }) {
+  context.HandleCalls(*this, &RelocationService::HandleRelocate);
+}
+
+Task<Result<RelocateReply>> RelocationService::HandleRelocate(RelocateRequest request) {
+  if (!context_.IsActing()) {
+    co_return MakeError(kFencedError, "server={} has its disk", context_.server_id());
+  }
+  order_count_ += request.orders.size();
+  const ScopeExit remove_orders([&] { order_count_ -= request.orders.size(); });
+  RelocateReply reply;
+  reply.relocations.resize(request.orders.size());
+  const auto relocate = [&](std::size_t index) -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(reply.relocations[index],
+                           co_await RelocateFragment(request.file, request.orders[index]));
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(
+      co_await TryForEach(request.orders.size(), kConcurrentFragmentCount, relocate));
+  co_return reply;
+}
+
+Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, RelocationOrder order) {
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, order.key));
+  if (!stored) co_return Relocation{RestoreOutcome::kAbsent};
+  const FragmentEntry& entry = stored->entry;
+  if (entry.state == FragmentState::kRemote && !order.replaces_copy) {
+    const Status status = co_await VerifyCopy(file, entry);
+    if (status.ok()) co_return Relocation{RestoreOutcome::kReadable, entry.delegate};
+    if (!IsLossError(status)) co_return status;
+  }
+  const Status status = co_await StoreCopy(file, entry.fragment, order.delegate);
+  if (status.code() == ENOSPC) co_return Relocation{RestoreOutcome::kDiskFull};
+  if (IsLossError(status)) {
+    SF_CO_ASSIGN_OR_RETURN(const auto current,
+                           co_await context_.store.GetFragment(file, order.key));
+    co_return Relocation{current ? RestoreOutcome::kUnrecoverable : RestoreOutcome::kAbsent};
+  }
+  SF_CO_RETURN_IF_ERROR(status);
+  const Record record = PutFragment{file, {entry.fragment, FragmentState::kRemote, order.delegate}};
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
+  RedundancyStatistics& statistics = context_.statistics;
+  statistics.rebuilt_bytes += entry.fragment.GetSize();
+  statistics.remaining_bytes -= std::min(entry.fragment.GetSize(), statistics.remaining_bytes);
+  if (entry.state == FragmentState::kRemote && entry.delegate != order.delegate) {
+    // A damaged copy would be listed again.
+    const FreeCopiesRequest release{file, std::vector<FragmentKey>(1, order.key),
+                                    Dependency{context_.server_id(), context_.options.incarnation}};
+    std::ignore = co_await context_.peers.Call(entry.delegate, release, kIndexCallTimeout);
+  }
+  co_return Relocation{RestoreOutcome::kReadable, order.delegate};
+}
+
+Task<Status> RelocationService::VerifyCopy(FileId file, const FragmentEntry& entry) {
+  const Semaphore::Permit permit = co_await verification_permits_.Acquire();
+  co_return GetStatus(
+      co_await FetchFragment(context_.peers, entry.delegate, file, entry.fragment, {}));
+}
+
+Task<Status> RelocationService::StoreCopy(FileId file, const Fragment& fragment,
+                                          ServerId delegate) {
+  const WeightedSemaphore::Permit permit = co_await copy_permits_.Acquire(1);
+  const TimePoint start_time = context_.loop.Now();
+  const StoreCopyRequest request{file, fragment};
+  SF_CO_ASSIGN_OR_RETURN(const StoreCopyReply reply,
+                         co_await context_.peers.Call(delegate, request, kDataCallTimeout));
+  copy_duration_ += (context_.loop.Now() - start_time - copy_duration_) / 8;
+  context_.throttle.NoteDelegateReply(reply.has_clients);
+  co_return Status();
+}
+
+std::size_t RelocationService::GetCopyLimit() const {
+  if (!context_.throttle.IsClusterActive()) return kConcurrentFragmentCount;
+  const std::size_t count =
+      std::max<std::size_t>(context_.peers.GetServerCount() / kServerCountPerThrottledCopy,
+                            order_count_ * copy_duration_ / kMaxQueueTime);
+  return std::clamp(count, kMinCopyCount, kConcurrentFragmentCount);
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "redundancy/context.h"
+#include "redundancy/weighted_semaphore.h"
+
+namespace stripeflow {
+
+// Makes the absent disk of an acting owner unnecessary, once the rebuild is due and fits. Passes
+// over every file move the shard's data to delegates and replace the parity that the disk holds. It
+// keeps no state: the next acting owner starts again, and its passes find less to do.
+class ShardRebuild {
+ public:
+  // Does nothing for a server with a disk, or a shard that is rebuilt.
+  explicit ShardRebuild(RedundancyContext& context);
+
+ private:
+  Task<> Run();
+  // ENOSPC unless the survivors have room for the data of the absent disks.
+  Task<Status> CheckFreeSpace();
+  // The missing data of all files, and the share of their parity that the absent disk holds.
+  Task<std::uint64_t> MeasureRemainingSize();
+  // The total size of this shard's live fragments of which no delegate has a copy.
+  Task<std::uint64_t> MeasureMissingData(const ListedFile& file);
+  Task<> RebuildFile(const ListedFile& file, TimePoint start_time);
+  // The read errors of other disks may end, so files with unreadable data get passes at growing
+  // intervals.
+  Task<> RetryUnreadableFiles();
+  std::size_t GetWindowWeightLimit() const;
+  // The estimated number of this shard's fragments in one window of `file`.
+  Task<Result<std::size_t>> GetWindowWeight(const ListedFile& file);
+  // The disk had one of the two copies of some size marks and damage marks.
+  Task<Status> CopyMarks(const ListedFile& file);
+
+  RedundancyContext& context_;
+  WeightedSemaphore window_permits_;                // In fragments of this shard.
+  std::optional<TimePoint> next_measurement_time_;  // Unset before the first one.
+  std::vector<ListedFile> unreadable_files_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow

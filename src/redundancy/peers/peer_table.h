@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "protocol/fragment.h"
+#include "protocol/meta_membership_messages.h"
+#include "redundancy/peers/peer_router.h"
+
+namespace stripeflow {
+
+// For a call that reads or writes only the index, and for one that may move a window of data.
+inline constexpr Duration kIndexCallTimeout = 10s;
+inline constexpr Duration kDataCallTimeout = 2min;
+// A pass continues after its caller has timed out, and then satisfies the caller's next request.
+inline constexpr Duration kReconcileTimeout = 2 * kDataCallTimeout;
+
+// The other servers: their addresses, their fences and the connections to them. This server is
+// listed too, and is called like any other.
+class PeerTable {
+ public:
+  PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster_key,
+            const ClusterView& view);
+
+  void Update(const ClusterView& view);
+  const ClusterView& view() const { return view_; }
+  Network& network() const { return network_; }
+  PeerRouter& router() { return router_; }
+  bool Contains(ServerId server) const { return view_.FindServer(server) != nullptr; }
+  // Only a hint; see ServerInfo::is_live.
+  bool IsLive(ServerId server) const {
+    return Contains(server) && view_.FindServer(server)->is_live;
+  }
+  std::vector<ServerId> ListIds() const;
+  std::size_t GetServerCount() const { return view_.servers.size(); }
+
+  // Whether `server` keeps a live disk for a lease, but accepts no connection from this server and
+  // has no relay. A new connection needs neither its disk nor its queues.
+  Task<bool> CheckUnreachable(ServerId server);
+
+  // From now on, dependencies on earlier incarnations of `current.server` are refused.
+  void RaiseFence(const Dependency& current);
+  Status CheckFence(const Dependency& dependency) const;
+  // How often a fence has been raised.
+  std::uint64_t fence_count() const { return fence_count_; }
+
+  // One attempt. Errors name the server.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> Call(ServerId server, const Request& request,
+                                             Duration timeout, ByteVector* payload = nullptr) {
+    return Channel::DecodeReply<typename Request::Reply>(
+        router_.Call(server, Request::kType, Encode(request), timeout, payload));
+  }
+
+ private:
+  Network& network_;
+  ClusterView view_;
+  std::uint64_t fence_count_ = 0;
+  std::map<ServerId, Incarnation> fences_;
+  PeerRouter router_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,116 @@
+#include "redundancy/reconciler/member_fetch.h"
+
+#include "protocol/peer_messages.h"
+#include "redundancy/store_access.h"
+
+namespace stripeflow {
+namespace {
+
+template <typename Request>
+Task<Result<ByteVector>> CallForData(PeerTable& peers, ServerId server, Request request,
+                                     const Fragment& fragment, Duration timeout) {
+  ByteVector data;
+  SF_CO_RETURN_IF_ERROR(co_await peers.Call(server, request, timeout, &data));
+  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
+  co_return data;
+}
+
+// Returns the members of `superset` that are not in `group`, or nullopt if it is no superset.
+std::optional<std::vector<GroupMember>> ListExtraMembers(const ParityGroup& superset,
+                                                         const ParityGroup& group) {
+  std::vector<GroupMember> extra_members = superset.members;
+  const std::size_t common_count = std::erase_if(extra_members, [&](const GroupMember& member) {
+    const GroupMember* kept = FindMember(group, member.fragment.GetKey());
+    return kept != nullptr && kept->fragment.crc == member.fragment.crc;
+  });
+  if (common_count != group.members.size()) return std::nullopt;
+  return extra_members;
+}
+
+// Removes the extra members from the parity of a wider group. ENOENT if none would save reads.
+Task<Result<ByteVector>> DeriveParity(RedundancyContext& context, FileId file,
+                                      const ParityGroup& group) {
+  const FragmentKey key = group.members.front().fragment.GetKey();
+  SF_CO_ASSIGN_OR_RETURN(const auto held_groups, co_await FindGroups(context.store, file, key));
+  for (const ParityGroup& held : held_groups) {
+    const auto extra_members = ListExtraMembers(held, group);
+    if (!extra_members || extra_members->empty() || extra_members->size() >= group.members.size())
+      continue;
+    SF_CO_ASSIGN_OR_RETURN(
+        const SharedBytes held_parity,
+        co_await ReadParityData(context.store, file, held.id, IoPriority::kBackground));
+    ByteVector parity(held_parity.view.begin(), held_parity.view.end());
+    const FragmentFetcher fetch = MakeFetcher(context.peers, file, {});
+    SF_CO_RETURN_IF_ERROR(
+        co_await XorMembers(context.loop, *extra_members, kMemberFetchConcurrency, fetch, parity));
+    parity.resize(group.GetSize());
+    co_return parity;
+  }
+  co_return MakeError(ENOENT, "no wider group has the members of group={}", group.id);
+}
+
+}  // namespace
+
+Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId file,
+                                       const Fragment& fragment, FetchOptions options) {
+  const FetchFragmentRequest request{file, fragment.GetKey(), options.allows_recovery,
+                                     options.priority == IoPriority::kBackground,
+                                     options.is_sequential};
+  return CallForData(peers, server, request, fragment, options.timeout);
+}
+
+Task<Status> VerifyCopyOnDisk(PeerTable& peers, FileId file, const FragmentEntry& entry) {
+  // Without `allows_recovery`, an idle server uses its cache. A delegate never recovers a copy.
+  const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
+  co_return GetStatus(co_await FetchFragment(peers, entry.delegate, file, entry.fragment, options));
+}
+
+Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, FileId file,
+                                             const Fragment& fragment, FetchOptions options) {
+  const ReconstructRequest request{file, fragment.GetKey(),
+                                   options.priority == IoPriority::kBackground};
+  return CallForData(peers, holder, request, fragment, options.timeout);
+}
+
+FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options) {
+  return [&peers, file, options](ServerId server, const Fragment& fragment) {
+    return FetchFragment(peers, server, file, fragment, options);
+  };
+}
+
+Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
+                                        const ParityGroup& group, IoPriority priority) {
+  Result<ByteVector> derived = co_await DeriveParity(context, file, group);
+  if (derived.ok()) co_return ShareBytes(std::move(*derived));
+  ByteVector parity(group.GetSize());
+  const FetchOptions options{
+      .priority = priority, .allows_recovery = true, .timeout = kDataCallTimeout};
+  const FragmentFetcher fetch = MakeFetcher(context.peers, file, options);
+  SF_CO_RETURN_IF_ERROR(
+      co_await XorMembers(context.loop, group.members, kMemberFetchConcurrency, fetch, parity));
+  co_return ShareBytes(std::move(parity));
+}
+
+Result<ByteVector> CopyExtents(const Fragment& fragment, ByteView data,
+                               const std::vector<Extent>& extents) {
+  ByteVector copy;
+  auto source = fragment.extents.begin();
+  std::uint64_t source_start = 0;  // In `data`.
+  for (const Extent& extent : extents) {
+    for (std::uint64_t offset = extent.offset; offset < extent.end();) {
+      while (source != fragment.extents.end() && source->end() <= offset) {
+        source_start += source++->size;
+      }
+      if (source == fragment.extents.end() || source->offset > offset) {
+        return MakeError(EINVAL, "offset={} is outside the fragment", offset);
+      }
+      const ByteView part = data.subspan(source_start + offset - source->offset,
+                                         std::min(extent.end(), source->end()) - offset);
+      copy.insert(copy.end(), part.begin(), part.end());
+      offset += part.size();
+    }
+  }
+  return copy;
+}
+
+}  // namespace stripeflow

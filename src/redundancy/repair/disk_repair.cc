@@ -1,0 +1,156 @@
+#include "redundancy/repair/disk_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include "redundancy/catch_up/protection_check.h"
+#include "redundancy/file_cursor.h"
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kQueueFileCount = 16;
+constexpr std::size_t kProtectFileCount = 16;
+constexpr std::size_t kScrubFileCount = 4;
+constexpr Duration kFirstRetryDelay = 1s;
+constexpr Duration kRetryDuration = 15s;
+
+}  // namespace
+
+DiskRepair::DiskRepair(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
+                       Scrubber& scrubber)
+    : context_(context),
+      catch_up_(catch_up),
+      scrubber_(scrubber),
+      start_time_(context.loop.Now()),
+      repair_queue_(context, recovery) {
+  context.has_unverified_data = needs_scrub_ && context.is_scanning_after_return;
+  if (context.is_repairing) tasks_.Spawn(Run());
+}
+
+Task<> DiskRepair::Run() {
+  EventLoop& loop = context_.loop;
+  RedundancyStatistics& statistics = context_.statistics;
+  co_await catch_up_.WaitUntilAllCaughtUp();
+  spdlog::info("caught up after {:.3f} s: missing_bytes={}", ToSeconds(loop.Now() - start_time_),
+               statistics.remaining_bytes);
+  recent_files_ = catch_up_.TakeRecentFiles();
+  statistics.remaining_file_count = recent_files_.size();
+  if (context_.has_lost_records) {
+    statistics.remaining_file_count =
+        co_await ForEachAffectedFile(&DiskRepair::QueueFile, kQueueFileCount);
+    co_await repair_queue_.Drain();
+    spdlog::info("rebuilt after {:.3f} s: rebuilt_bytes={}", ToSeconds(loop.Now() - start_time_),
+                 statistics.rebuilt_bytes);
+  }
+  // Delegates keep their copies until then, and the passes may need that space.
+  const bool scrubs_first = context_.has_unverified_data;
+  if (scrubs_first) co_await ForEachAffectedFile(&DiskRepair::ScrubFile, kScrubFileCount);
+  context_.has_unverified_data = false;
+  statistics.remaining_bytes = 0;
+  std::uint64_t file_count = co_await SkipProtectedFiles();
+  file_count += co_await ForEachAffectedFile(&DiskRepair::ProtectFile, kProtectFileCount);
+  co_await RetryUnreadableFiles();
+  if (needs_scrub_ && !scrubs_first)
+    co_await ForEachAffectedFile(&DiskRepair::ScrubFile, kScrubFileCount);
+  const auto finish_repair = [this] { return FinishRepair(); };
+  co_await RetryUntilDone(context_, "the end of the repair", finish_repair);
+  spdlog::info("protected after {:.3f} s: file_count={}", ToSeconds(loop.Now() - start_time_),
+               file_count);
+  statistics.remaining_file_count = 0;
+  recent_files_.clear();
+  context_.has_lost_records = false;
+  context_.is_repairing = false;
+}
+
+// A stale disk that has got no record since would still end before the published position, and
+// count as lost again at the next start. So this appends a record that changes nothing.
+Task<Status> DiskRepair::FinishRepair() {
+  const Variable variable = Variable::kStablePosition;
+  const Record record = SetVariable{variable, context_.store.GetVariable(variable)};
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
+  co_return co_await context_.host.FinishRepair();
+}
+
+Task<std::uint64_t> DiskRepair::ForEachAffectedFile(FileStep step, std::size_t concurrency) {
+  if (!context_.HasStaleDisk()) {
+    const auto run_step = [&](std::size_t index) { return (this->*step)(recent_files_[index]); };
+    co_await ForEachConcurrently(recent_files_.size(), concurrency, run_step);
+    co_return recent_files_.size();
+  }
+  const auto run_step = [&](const ListedFile& file) {
+    return (this->*step)(
+        {file.id, GetCoordinator(file.layout, context_.server_id()), {kAllOffsets}});
+  };
+  co_return co_await ForEachFileOfServer(context_, concurrency, run_step);
+}
+
+Task<> DiskRepair::QueueFile(AffectedFile file) { return repair_queue_.AddFile(file.id); }
+
+Task<> DiskRepair::ScrubFile(AffectedFile file) { return scrubber_.ScrubFile(file.id); }
+
+Task<std::size_t> DiskRepair::SkipProtectedFiles() {
+  const std::set<FileId> ids = co_await FindProtectedFiles(context_, recent_files_, start_time_);
+  if (ids.empty()) co_return 0;
+  const Status status = co_await MarkAsRecent(ids);
+  if (!status.ok()) co_return 0;
+  std::erase_if(recent_files_, [&](const AffectedFile& file) { return ids.contains(file.id); });
+  context_.statistics.remaining_file_count = recent_files_.size();
+  co_return ids.size();
+}
+
+Task<Status> DiskRepair::MarkAsRecent(std::set<FileId> files) {
+  const auto mark_next_file = [&](std::size_t /*index*/) -> Task<Status> {
+    const Record record = UpdateFile{files.extract(files.begin()).value()};
+    const Status status = co_await AppendRecord(context_, record);
+    context_.recent_ranges.NoteEverything();
+    co_return status.code() == ESTALE ? Status() : status;
+  };
+  co_return co_await TryForEach(files.size(), context_.options.page_size, mark_next_file);
+}
+
+Task<> DiskRepair::ProtectFile(AffectedFile file) {
+  // A stale disk has lost parity everywhere, so digests would only add work.
+  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk(), .is_repair = true};
+  // A placeholder turns the bytes of a failed write into EIO if their home loses its disk, so a
+  // transient read error must not cause one.
+  progress.records_losses = min_pass_time_ >= retry_deadline_;
+  progress.widens_groups = context_.HasStaleDisk() && !context_.has_lost_records;
+  for (const Extent& range : file.ranges) {
+    progress.range = {{range.offset}, {range.end()}};
+    const auto protect = [&] { return ProtectRange(file, progress); };
+    co_await RetryUntilDone(context_, fmt::format("the protection of file={}", file.id), protect);
+  }
+  if (progress.has_unreadable_data) unreadable_files_.push_back(std::move(file));
+  std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
+  if (remaining_count != 0) --remaining_count;
+}
+
+Task<Status> DiskRepair::ProtectRange(AffectedFile& file, ReconcileProgress& progress) {
+  if (file.coordinator == kNoServer) {
+    SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file.id));
+    if (!IsInServerSet(*layout, context_.server_id())) co_return Status();
+    file.coordinator = GetCoordinator(*layout, context_.server_id());
+  }
+  SF_CO_RETURN_IF_ERROR(
+      co_await ReconcileRange(context_, file.id, file.coordinator, min_pass_time_, progress));
+  std::set<FileId> files = {file.id};
+  co_return co_await MarkAsRecent(std::move(files));
+}
+
+Task<> DiskRepair::RetryUnreadableFiles() {
+  // Bounded by time, because a pass over data that is really lost can take long.
+  retry_deadline_ = context_.loop.Now() + kRetryDuration;
+  for (Duration delay = kFirstRetryDelay; min_pass_time_ < retry_deadline_; delay *= 2) {
+    const std::vector<AffectedFile> files = std::exchange(unreadable_files_, {});
+    if (files.empty()) break;
+    co_await SleepFor(context_.loop, delay);
+    min_pass_time_ = context_.loop.Now();
+    const auto protect_file = [&](std::size_t index) { return ProtectFile(files[index]); };
+    co_await ForEachConcurrently(files.size(), kProtectFileCount, protect_file);
+  }
+  unreadable_files_.clear();
+}
+
+}  // namespace stripeflow

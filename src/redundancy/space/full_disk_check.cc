@@ -1,0 +1,66 @@
+#include "redundancy/space/full_disk_check.h"
+
+#include "redundancy/reconciler/fragment_window.h"
+
+namespace stripeflow {
+namespace {
+
+// Writes wait for a server or the version floor only if that would free this fraction of the
+// capacity. It exceeds the waste that passes tolerate.
+constexpr double kMinDeadFraction = 0.125;
+// In quiet periods. On overloaded servers, an overwrite frees its data with such gaps.
+constexpr int kMaxExchangeStallCount = 8;
+
+}  // namespace
+
+Status FullDiskCheck::CheckDiskStaysFull(TimePoint start_time, TimePoint deadline) {
+  const TimePoint now = context_.loop.Now();
+  deadline = std::min(deadline, start_time + context_.settings.GetVersionLifetime());
+  // ENOSPC tells the caller more than a timeout would. The second half of the write's time is for
+  // the client's last backoff, and for its parity.
+  if (start_time <= full_time_ || now - start_time >= deadline - now) return {};
+  if (search_.size() == 0) {
+    search_.Spawn(FindReclaimableSpace(), [this, now](const Result<bool>& is_found) {
+      if (is_found.ok() && !*is_found) full_time_ = now;
+    });
+  }
+  return MakeError(kRetryError, "the disk is full, but deleted or overwritten data may be freed");
+}
+
+Task<Result<bool>> FullDiskCheck::FindReclaimableSpace() {
+  Store& store = context_.store;
+  co_await store.WaitForPendingAppends();
+  const StoreStatistics initial = store.GetStatistics();
+  const std::uint64_t initial_count = context_.statistics.freed_record_count;
+  // Other writes may have used the space again, and made more data dead.
+  const auto has_freed_space = [&] {
+    return store.GetStatistics().used_bytes < initial.used_bytes ||
+           context_.statistics.freed_record_count != initial_count;
+  };
+  SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
+  const auto has_exchanged_within = [&](int quiet_period_count) {
+    return context_.loop.Now() <
+           tracker_.exchange().progress_time() + quiet_period_count * context_.options.quiet_period;
+  };
+  // Passes would only compete with it.
+  if (has_exchanged_within(1)) co_return true;
+  co_await tracker_.RunAllJobs();
+  if (has_freed_space() || has_exchanged_within(kMaxExchangeStallCount)) co_return true;
+  auto ranges = tracker_.ListPendingRanges();
+  if (!ranges) co_return true;
+  std::uint64_t dead_bytes = 0;
+  for (auto& [file, range] : *ranges) {
+    while (range.start < range.end) {
+      const Result<LocalWindow> window =
+          co_await ListWindow(store, file, context_.server_id(), range, context_.options.page_size);
+      if (window.status().code() == ESTALE) break;
+      SF_CO_RETURN_IF_ERROR(window.status());
+      dead_bytes += window->dead_bytes;
+      if (dead_bytes >= kMinDeadFraction * initial.capacity_bytes) co_return true;
+      range.start = window->end;
+    }
+  }
+  co_return has_freed_space();
+}
+
+}  // namespace stripeflow

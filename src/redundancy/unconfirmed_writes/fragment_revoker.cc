@@ -1,0 +1,75 @@
+#include "redundancy/unconfirmed_writes/fragment_revoker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/scope_exit.h"
+#include "redundancy/reconciler/fragment_window.h"
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+#include "redundancy/unconfirmed_writes/location_revoker.h"
+
+namespace stripeflow {
+
+Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
+                                              const FragmentEntry& entry) {
+  if (!unconfirmed_.MayRevoke(file, entry)) co_return false;
+  const FragmentKey key = entry.fragment.GetKey();
+  // The reconciler frees the groups of a dead fragment before the fragment itself.
+  SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
+  if (!is_live) co_return false;
+  // Without the fence first, which would end every pass that tries to restore a lost fragment.
+  FindGroupRequest request{file, key, context_.options.incarnation};
+  SF_CO_ASSIGN_OR_RETURN(bool may_have_group, co_await MayHaveGroup(layout, entry, request));
+  if (may_have_group) co_return false;
+
+  SF_CO_RETURN_IF_ERROR(CheckWriterCanBeFenced(key.version));
+  SF_CO_RETURN_IF_ERROR(context_.CheckNotRevoking(file, key));
+  context_.revoking_fragments.emplace(file, key);
+  const ScopeExit end_revocation([&] { context_.revoking_fragments.erase({file, key}); });
+  request.fences_groups = true;
+  SF_CO_ASSIGN_OR_RETURN(may_have_group, co_await MayHaveGroup(layout, entry, request));
+  if (may_have_group) {
+    co_return MakeError(kRetryError, "the fragment at local_offset={} has got a group", key.offset);
+  }
+  // The writer may have pinned it meanwhile.
+  SF_CO_RETURN_IF_ERROR(CheckWriterCanBeFenced(key.version));
+  if (context_.IsActing()) {
+    // The copy would be listed again.
+    const FreeCopiesRequest release{file, std::vector<FragmentKey>(1, key),
+                                    Dependency{key.home, request.home_incarnation}};
+    SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(entry.delegate, release, kIndexCallTimeout));
+  }
+  const Record revocation = FreeFragment{file, key};
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, revocation));
+  spdlog::warn("removed the unreadable data of a failed write to file={} at local_offset={}", file,
+               key.offset);
+  co_return true;
+}
+
+Task<Result<bool>> FragmentRevoker::MayHaveGroup(const Layout& layout, const FragmentEntry& entry,
+                                                 const FindGroupRequest& request) {
+  bool may_have_group = false;
+  const auto ask_server = [&](std::size_t index) -> Task<Status> {
+    const ServerId server = layout.servers[index];
+    SF_CO_ASSIGN_OR_RETURN(const FindGroupReply reply,
+                           co_await context_.peers.Call(server, request, kIndexCallTimeout));
+    may_have_group |=
+        reply.has_group ||
+        (reply.may_have_lost_group && MayHoldGroup(context_.peers.view(), layout, server, entry));
+    co_return Status();
+  };
+  const std::size_t count = layout.servers.size();
+  const Status status = co_await TryForEach(count, count, ask_server);
+  if (!may_have_group) SF_CO_RETURN_IF_ERROR(status);
+  co_return may_have_group;
+}
+
+Status FragmentRevoker::CheckWriterCanBeFenced(Version version) const {
+  if (version < context_.host.GetVersionFloor() || writer_fence_.IsFenced(version) ||
+      writer_fence_.IsExpired(version)) {
+    return {};
+  }
+  return MakeError(kRetryError, "the writer of version={:#x} may still send its parity", version);
+}
+
+}  // namespace stripeflow

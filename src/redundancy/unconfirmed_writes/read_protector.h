@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "redundancy/unconfirmed_writes/regrouped_fragments.h"
+#include "redundancy/unconfirmed_writes/unconfirmed_fragments.h"
+
+namespace stripeflow {
+
+// Makes sure that an unconfirmed fragment is in a group before a read returns its bytes (I24). It
+// looks for the writer's group, and otherwise has any server of another domain store a mirror.
+class ReadProtector {
+ public:
+  ReadProtector(RedundancyContext& context, UnconfirmedFragments& unconfirmed,
+                RegroupedFragments& regrouped)
+      : context_(context), unconfirmed_(unconfirmed), regrouped_(regrouped) {}
+
+  // See RedundancyManager::ProtectFragment.
+  Task<Status> ProtectFragment(FileId file, FragmentEntry entry, TimePoint deadline);
+
+ private:
+  // The concurrent reads of one fragment share it.
+  struct Attempt {
+    explicit Attempt(EventLoop& loop) : ended(loop) {}
+    std::optional<Status> outcome;
+    Condition ended;
+    TaskScope task;
+  };
+
+  Task<Status> FindOrCreateGroup(FileId file, FragmentEntry entry);
+  Task<Status> FindGroup(FileId file, const Layout& layout, const Fragment& fragment);
+  // The servers with disks outside the domains of `entry`; only the live ones, if there are any.
+  std::vector<ServerId> ListMirrorHolders(const Layout& layout, const FragmentEntry& entry) const;
+  // ENOSPC if all `holders` are full.
+  Task<Status> CreateMirror(FileId file, const FragmentEntry& entry,
+                            const std::vector<ServerId>& holders);
+
+  RedundancyContext& context_;
+  UnconfirmedFragments& unconfirmed_;
+  RegroupedFragments& regrouped_;
+  std::map<FileFragmentKey, std::weak_ptr<Attempt>> attempts_;
+};
+
+}  // namespace stripeflow

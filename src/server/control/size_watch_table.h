@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "base/async.h"
+#include "net/service.h"
+#include "protocol/size_watch_messages.h"
+#include "server/control/change_table.h"
+
+namespace stripeflow {
+
+// `extents` are ascending and not empty.
+inline Extent GetEnclosingRange(const std::vector<Extent>& extents) {
+  return {extents.front().offset, extents.back().end() - extents.front().offset};
+}
+
+// The clients that watch the size or the pages of a file, and the notices that they have yet to
+// send back. It is not durable: a mount finds out about a lost watch at its next poll.
+class SizeWatchTable {
+ public:
+  static constexpr Duration kWatchLifetime = 2s;
+
+  // Registers the handlers of WatchSize, WatchPages and SizeNotice. After a restart, the watchers
+  // of the previous incarnation count as silent.
+  SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes, bool is_restart);
+
+  using PageWatchHandler = Function<void(FileId file, std::uint64_t session_id)>;
+  // `handler` runs for each new watch of pages, but not for its renewals.
+  void SetPageWatchHandler(PageWatchHandler handler) { page_watch_handler_ = std::move(handler); }
+
+  // Returns false if the session has no watch on `file`, and could have one.
+  bool RenewWatch(FileId file, std::uint64_t session_id);
+  bool HasUnknownWatches() const { return loop_.Now() < unknown_watch_expiry_; }
+  void RemoveSession(const Session& session);
+
+  // Call it once a change is visible. Returns HasPendingNotices.
+  bool SendNotices(FileId file, SizeVersion version, std::uint64_t writer_session_id);
+  // The same for changed bytes. `range` is as in SizeNotice.
+  void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id);
+  // Whether a change must not return to its caller before WaitForWatchers.
+  bool HasPendingNotices(FileId file, std::uint64_t writer_session_id) const {
+    return HasUnknownWatches() || !ListPendingNotices(file, writer_session_id).empty();
+  }
+  // Returns false if a notice from before this call is still pending at `deadline`.
+  Task<bool> WaitForWatchers(FileId file, std::uint64_t writer_session_id, TimePoint deadline);
+
+ private:
+  struct Watch {
+    std::weak_ptr<Session> session;
+    StreamId stream_id = 0;
+    SizeVersion known;
+    TimePoint expiry;
+  };
+  struct Notice {
+    std::uint64_t id = 0;
+    std::uint64_t session_id = 0;
+    bool has_pages = false;
+    TimePoint deadline;
+    Condition ended;
+  };
+  using WatchMap = std::map<std::pair<FileId, std::uint64_t>, Watch>;  // By file and session id.
+  using NoticeList = std::vector<std::shared_ptr<Notice>>;
+
+  static constexpr std::size_t kMaxWatchCount = 262144;
+
+  void AddWatch(const SessionPtr& session, StreamId stream_id, const WatchSize& message);
+  void AddPageWatch(const SessionPtr& session, StreamId stream_id, const WatchPages& message);
+  void SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
+                  std::optional<Extent> pages);
+  void EndNotice(Notice& notice) const;
+  // Returns the notices of `file` that `writer_session_id` must wait for.
+  NoticeList ListPendingNotices(FileId file, std::uint64_t writer_session_id) const;
+  void RemoveExpiredEntries();
+
+  EventLoop& loop_;
+  const ChangeTable& changes_;
+  TimePoint unknown_watch_expiry_;
+  WatchMap watches_;
+  WatchMap page_watches_;
+  PageWatchHandler page_watch_handler_;
+  std::unordered_map<FileId, NoticeList> notices_;
+  std::uint64_t last_notice_id_ = 0;
+  Timer removal_timer_{loop_};
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,156 @@
+#include "server/events/file_event_applier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/data_messages.h"
+#include "store/log/commit_record.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kSynchronizeTimeout = 5s;
+constexpr Duration kRetryDelay = 500ms;
+
+}  // namespace
+
+FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, const Options& options,
+                                   Function<void(FileId, bool is_truncate)> on_event)
+    : meta_(meta),
+      store_(store),
+      server_id_(options.server_id),
+      applied_revision_(options.applied_revision),
+      has_missed_deletions_(options.has_missed_deletions ||
+                            store.GetVariable(Variable::kLostFileIdLimit) != 0),
+      on_event_(std::move(on_event)),
+      pass_finished_(meta.loop()) {
+  if (options.max_tombstone_count) {
+    tombstones_.emplace(meta, store, server_id_, *options.max_tombstone_count,
+                        options.follows_restore);
+  }
+}
+
+void FileEventApplier::Stop() {
+  worker_.CancelAll();
+  if (tombstones_) tombstones_->Stop();
+}
+
+void FileEventApplier::NotePage(const FileEventPage& page) {
+  if (logged_revision_) return RequestPass();
+  if (has_missed_deletions_ || page.horizon > applied_revision_) return RequestPass();
+  if (page.events.empty()) applied_revision_ = std::max(applied_revision_, page.through_revision);
+  if (!page.events.empty() || page.has_more) RequestPass();
+}
+
+Task<Status> FileEventApplier::Synchronize() {
+  const TimePoint deadline = meta_.loop().Now() + kSynchronizeTimeout;
+  RequestPass();
+  const std::uint64_t request_number = request_count_;
+  while (served_count_ < request_number) {
+    const bool is_notified = co_await pass_finished_.WaitUntil(deadline);
+    if (!is_notified) {
+      co_return MakeError(kRetryError, "file events after revision={} are not applied yet",
+                          applied_revision_);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> FileEventApplier::WaitForRevision(Revision revision) {
+  if (revision <= applied_revision_) co_return Status();
+  co_return co_await Synchronize();
+}
+
+void FileEventApplier::RequestPass() {
+  ++request_count_;
+  if (worker_.size() == 0) worker_.Spawn(RunPasses());
+}
+
+Task<> FileEventApplier::RunPasses() {
+  while (served_count_ < request_count_) {
+    const std::uint64_t request_count = request_count_;
+    const Status status = co_await ApplyNewEvents();
+    if (status.ok()) {
+      served_count_ = request_count;
+      pass_finished_.NotifyAll();
+    } else {
+      spdlog::warn("server {}: cannot apply file events: {}", server_id_, status.message());
+      co_await SleepFor(meta_.loop(), kRetryDelay);
+    }
+  }
+}
+
+Task<Status> FileEventApplier::ApplyNewEvents() {
+  if (!logged_revision_) co_return co_await ApplyEventsAfter(applied_revision_);
+  const Record probe =
+      SetVariable{Variable::kEventRevision, static_cast<std::uint64_t>(*logged_revision_)};
+  Status status = (co_await CommitRecord(meta_.loop(), store_, probe)).status();
+  if (status.ok() && tombstones_) status = co_await tombstones_->LogUnloggedRecords();
+  if (!status.ok()) co_return co_await ApplyEventsAfter(applied_revision_);
+  const std::uint64_t unlogged_count = unlogged_count_;
+  SF_CO_RETURN_IF_ERROR(co_await ApplyEventsAfter(*logged_revision_));
+  if (unlogged_count_ == unlogged_count) {
+    logged_revision_.reset();
+    AppendVariable(store_, Variable::kEventRevision, applied_revision_);
+  }
+  co_return Status();
+}
+
+// Behind the horizon, a revision counts as applied only once the later events and a comparison with
+// the namespace have made up for the dropped ones.
+Task<Status> FileEventApplier::ApplyEventsAfter(Revision revision) {
+  for (bool has_more = true; has_more;) {
+    const GetFileEventsRequest request{server_id_, revision};
+    SF_CO_ASSIGN_OR_RETURN(FileEventPage page,
+                           co_await meta_.Call(request, meta_.loop().Now() + kSynchronizeTimeout));
+    has_more = page.has_more;
+    has_missed_deletions_ |= page.horizon > revision;
+    const bool has_changes = has_missed_deletions_ || !page.events.empty();
+    SF_CO_RETURN_IF_ERROR(co_await ApplyEvents(std::move(page.events)));
+    revision = std::max(revision, page.through_revision);
+    if (has_missed_deletions_) {
+      if (has_more) continue;
+      if (tombstones_) SF_CO_RETURN_IF_ERROR(co_await tombstones_->ReconcileWithNamespace());
+      has_missed_deletions_ = false;
+      if (tombstones_ && tombstones_->HasUnloggedRecords()) {
+        NoteUnloggedRecord();
+      } else if (store_.GetVariable(Variable::kLostFileIdLimit) != 0) {
+        AppendVariable(store_, Variable::kLostFileIdLimit, 0);
+      }
+    }
+    applied_revision_ = std::max(applied_revision_, revision);
+    if (has_changes && !logged_revision_)
+      AppendVariable(store_, Variable::kEventRevision, applied_revision_);
+  }
+  co_return Status();
+}
+
+Task<Status> FileEventApplier::ApplyEvents(std::vector<FileEvent> events) {
+  std::vector<Task<Status>> updates;
+  updates.reserve(events.size());
+  for (FileEvent& event : events) updates.push_back(ApplyEvent(std::move(event)));
+  const std::vector<Status> results = co_await WhenAll(std::move(updates));
+  for (const Status& result : results) SF_CO_RETURN_IF_ERROR(result);
+  co_return Status();
+}
+
+void FileEventApplier::NoteUnloggedRecord() {
+  logged_revision_ = GetDurableRevision();
+  ++unlogged_count_;
+}
+
+Task<Status> FileEventApplier::ApplyEvent(FileEvent event) {
+  const bool is_truncate = !event.update.is_deleted;
+  const UpdateFile record{event.file, std::move(event.update)};
+  Task<Result<Commit>> commit = CommitRecord(meta_.loop(), store_, record);
+  Status status = (co_await commit).status();
+  if (status.code() == ENOSPC) {
+    NoteUnloggedRecord();
+    status = co_await store_.ApplyWithoutLogging(record);
+  }
+  if (status.code() == ESTALE) co_return Status();
+  if (status.ok()) on_event_(event.file, is_truncate);
+  if (status.ok() && !is_truncate && tombstones_) tombstones_->NoteDeletion(event.file);
+  co_return status;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "base/async.h"
+#include "meta_client/meta_client.h"
+#include "server/events/tombstone_collector.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// Applies the metadata service's deletions and truncates to the store, in revision order. Applying
+// an event again changes nothing, so after a crash it resumes from the last logged revision.
+//
+// If the log has no space, events take effect only in memory. The metadata service then keeps them,
+// and they are applied again once there is space.
+class FileEventApplier {
+ public:
+  struct Options {
+    ServerId server_id = 0;
+    Revision applied_revision = 0;
+    // The store may lack deletions up to `applied_revision` too.
+    bool has_missed_deletions = false;
+    // Unset for a store without a disk, which asks about each file when it loads it.
+    std::optional<std::size_t> max_tombstone_count;
+    bool follows_restore = false;  // Of etcd, at any earlier time.
+  };
+
+  // `on_event` runs after a truncate or deletion has committed.
+  FileEventApplier(MetaClient& meta, Store& store, const Options& options,
+                   Function<void(FileId, bool is_truncate)> on_event);
+
+  // The events up to this revision are visible.
+  Revision applied_revision() const { return applied_revision_; }
+  Revision GetDurableRevision() const { return logged_revision_.value_or(applied_revision_); }
+  // Takes a page that was requested after an earlier value of applied_revision.
+  void NotePage(const FileEventPage& page);
+
+  // Applies every event that was committed before the call. Concurrent calls share their requests.
+  // Returns kRetryError if that takes more than a few seconds.
+  Task<Status> Synchronize();
+  // Starts the work of Synchronize. `is_synchronizing` holds until that has succeeded.
+  void StartSynchronizing() {
+    required_count_ = request_count_ + 1;
+    RequestPass();
+  }
+  bool is_synchronizing() const { return served_count_ < required_count_; }
+  // Synchronize, unless the events up to `revision` are already applied.
+  Task<Status> WaitForRevision(Revision revision);
+  // Applies `events` without advancing applied_revision, so they are applied again in their order.
+  Task<Status> ApplyEvents(std::vector<FileEvent> events);
+  // Cancels the work in progress, so that the store can be closed.
+  void Stop();
+
+ private:
+  void RequestPass();
+  Task<> RunPasses();
+  Task<Status> ApplyNewEvents();
+  Task<Status> ApplyEventsAfter(Revision revision);
+  void NoteUnloggedRecord();
+  Task<Status> ApplyEvent(FileEvent event);
+
+  MetaClient& meta_;
+  Store& store_;
+  const ServerId server_id_;
+  Revision applied_revision_;
+  // Set while events after it may be only in memory.
+  std::optional<Revision> logged_revision_;
+  std::uint64_t unlogged_count_ = 0;
+  bool has_missed_deletions_;
+  std::optional<TombstoneCollector> tombstones_;
+  Function<void(FileId, bool is_truncate)> on_event_;
+  // A pass serves the requests that were made before it started.
+  std::uint64_t request_count_ = 0;
+  std::uint64_t served_count_ = 0;
+  std::uint64_t required_count_ = 0;
+  Condition pass_finished_;
+  TaskScope worker_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,109 @@
+#include "server/flows/write_service.h"
+
+namespace stripeflow {
+
+WriteService::WriteService(const ServerContext& context, const FlowOptions& options,
+                           std::shared_ptr<BufferPool> pool)
+    : resources_{context, std::move(pool),
+                 FlowScheduler(
+                     context.loop, options, options.write_pool_size, context.chunk_size,
+                     [this](FlowPeer& peer) { RevokeCredits(peer); }, context.health.writes())} {
+  context.size_watches.SetPageWatchHandler(
+      [this](FileId file, std::uint64_t session_id) { RevokeFileCredits(file, session_id); });
+  context.service.HandleFrames(
+      WriteRequest::kType,
+      [this](const SessionPtr& session, const Frame& frame) { OpenFlow(session, frame); });
+  for (const MessageType type : {FragmentData::kType, ParityData::kType}) {
+    context.service.HandleFrames(
+        type,
+        [this](const SessionPtr& session, const Frame& frame) { ReceiveChunk(*session, frame); },
+        /*accepts_payload=*/true);
+  }
+}
+
+void WriteService::OpenFlow(const SessionPtr& session, const Frame& frame) {
+  const std::optional<WriteRequest> request = DecodeOrClose<WriteRequest>(*session, frame);
+  if (!request) return;
+  const Status status = CheckRequest(*request);
+  if (!status.ok()) return session->SendError(frame.stream_id, status);
+  const ServerContext& context = resources_.context;
+  const TimePoint now = context.loop.Now();
+  const TimePoint lease_expiry =
+      request->is_parity ? now : context.changes.RevokeLeases(request->file);
+  if (lease_expiry > now) {
+    // The client waits for up to twice this delay.
+    const auto delay_us = static_cast<std::uint32_t>((lease_expiry - now) / 2us);
+    return session->Send(frame.stream_id, Busy{delay_us, scheduler().GetLoadReport()});
+  }
+  context.redundancy.NoteForegroundRequest();
+  scheduler().AdmitFlow(session,
+                        std::make_shared<WriteFlow>(resources_, frame.stream_id, *request));
+}
+
+Status WriteService::CheckRequest(const WriteRequest& request) const {
+  const ServerContext& context = resources_.context;
+  SF_RETURN_IF_ERROR(context.lease.Check());
+  if (context.is_acting) return MakeNoDiskError(context.server_id);
+  if (request.chunk_count == 0 || request.chunk_count > kMaxFlowChunkCount) {
+    return MakeError(EINVAL, "chunk_count={} is not between 1 and {}", request.chunk_count,
+                     kMaxFlowChunkCount);
+  }
+  if (request.byte_count > request.chunk_count * context.chunk_size) {
+    return MakeError(EINVAL, "byte_count={} exceeds chunk_count={} times chunk_size={}",
+                     request.byte_count, request.chunk_count, context.chunk_size);
+  }
+  if (!request.is_parity) {
+    SF_RETURN_IF_ERROR(
+        context.redundancy.CheckSpace(request.age_us * 1us, request.timeout_ms * 1ms));
+  }
+  if (!request.mark) return {};
+  SizeMark mark = *request.mark;
+  if (mark.home != context.server_id) {
+    return MakeError(EINVAL, "the flow's size mark has home={}, but this is server={}", mark.home,
+                     context.server_id);
+  }
+  if (mark.version == 0) mark.version = context.versions.last_version();
+  return context.CheckMark(mark);
+}
+
+void WriteService::ReceiveChunk(Session& session, const Frame& frame) {
+  if (frame.payload_size == 0) return session.Close(MakeError(EPROTO, "chunk without a payload"));
+  if (frame.buffer_owner) return WriteFlow::ReceiveChunk(frame);
+  // Late data on a revoked credit. The error that ended its flow has already answered it.
+  if (FlowPeer* peer = scheduler().FindPeer(session)) scheduler().RecordPeerProgress(*peer);
+}
+
+void WriteService::CancelFlow(const Session& session, StreamId stream_id) {
+  auto* flow = static_cast<WriteFlow*>(scheduler().FindFlow(session, stream_id));
+  if (flow == nullptr) return;
+  flow->RevokeCredits(/*expects_late_data=*/false);
+  scheduler().CancelFlow(*flow);
+}
+
+void WriteService::RevokeCredits(FlowPeer& peer) {
+  for (auto entry = peer.flows.begin(); entry != peer.flows.end();) {
+    auto& flow = static_cast<WriteFlow&>(*(entry++)->second);
+    // The peer's queued flows end too, or each would hold buffers for another timeout.
+    if (flow.credit_count() != 0 || flow.needs_credits()) RevokeFlowCredits(flow);
+  }
+}
+
+// A mapping writes back only its changed bytes, so the late data of a failed write would replace
+// the stores of equal bytes. Only a call that has not returned sends its data again (I6).
+void WriteService::RevokeFileCredits(FileId file, std::uint64_t watcher_session_id) {
+  for (const std::shared_ptr<Flow>& entry : scheduler().ListFlows()) {
+    auto& flow = static_cast<WriteFlow&>(*entry);
+    if (flow.file() != file || flow.is_parity() || flow.credit_count() == 0) continue;
+    // The earlier data of the watcher's own connection has arrived.
+    if (flow.session().id() != watcher_session_id) RevokeFlowCredits(flow);
+  }
+}
+
+void WriteService::RevokeFlowCredits(WriteFlow& flow) {
+  const std::uint32_t count = flow.credit_count();
+  revoked_credit_count_ += count;
+  scheduler().FailFlow(flow,
+                       MakeError(kRetryError, "credit_count={} was unused and is revoked", count));
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "server/flows/write_flow.h"
+
+namespace stripeflow {
+
+// Handles the frames of write flows: admission, credits and their revocation (I1 to I3).
+class WriteService {
+ public:
+  // Registers the handlers.
+  WriteService(const ServerContext& context, const FlowOptions& options,
+               std::shared_ptr<BufferPool> pool);
+
+  void CancelFlow(const Session& session, StreamId stream_id);
+
+  FlowScheduler& scheduler() { return resources_.scheduler; }
+  const FlowScheduler& scheduler() const { return resources_.scheduler; }
+  std::uint64_t revoked_credit_count() const { return revoked_credit_count_; }
+  std::uint64_t delegated_size() const { return resources_.delegated_size; }
+
+ private:
+  void OpenFlow(const SessionPtr& session, const Frame& frame);
+  Status CheckRequest(const WriteRequest& request) const;
+  void ReceiveChunk(Session& session, const Frame& frame);
+  void RevokeCredits(FlowPeer& peer);
+  void RevokeFileCredits(FileId file, std::uint64_t watcher_session_id);
+  void RevokeFlowCredits(WriteFlow& flow);
+
+  WriteResources resources_;
+  std::uint64_t revoked_credit_count_ = 0;
+};
+
+}  // namespace stripeflow

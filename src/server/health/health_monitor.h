@@ -1,0 +1,99 @@
+#pragma once
+
+#include "base/async.h"
+#include "server/health/peer_load_sampler.h"
+#include "server/health/straggler_detector.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// In the order of severity. From kLatencyLimitExceeded on, the server is unfit to own its shard.
+enum class Health : std::uint8_t {
+  kGood,
+  kSlow,  // Its rate in one direction is far below its peers', so clients bypass it.
+  kLatencyLimitExceeded,  // It is slow, and the requests that cannot be handed off limit the calls'
+                          // rate.
+  kUnreachable,           // A client that reaches the other failure domains gets no answer from it.
+  kDiskFull,              // Its catch-up cannot store its records, so it cannot answer reads.
+  kDiskHung,              // An append or a read has been pending without any progress of its kind.
+};
+
+// The flows of one direction report here, and ask which of them to bypass.
+struct FlowHealth {
+  FlowHealth(const Clock& clock, std::size_t chunk_size, StragglerDetector::PeerLoadSource source)
+      : load(clock, chunk_size), stragglers(clock, load, std::move(source)) {}
+
+  LoadMeter load;
+  StragglerDetector stragglers;
+};
+
+// Collects all evidence of a server that still renews its lease, and derives its one health state.
+// It counts samples rather than time, so a pause of the whole process is no evidence.
+class HealthMonitor {
+ public:
+  struct Options {
+    ServerId server_id = 0;
+    SecretKey cluster_key{};
+    // Whether reads wait for the catch-up after a return. They do not count as load then.
+    Function<bool()> is_returning;
+    // Whether the server has refused connections lately, which clients see as silence.
+    Function<bool()> is_refusing;
+    // Whether commits wait for the PositionPublisher, rather than for the disk.
+    Function<bool()> is_publishing;
+    Function<bool()> lacks_space_for_catch_up;
+    Callback on_sample;
+  };
+
+  // A condition must last for about the lease duration to make the server unfit.
+  HealthMonitor(EventLoop& loop, Network& network, Store& store, const ClusterView& view,
+                Options options);
+
+  Health GetHealth() const;
+  FlowHealth& writes() { return writes_; }
+  FlowHealth& reads() { return reads_; }
+
+  void UpdateView(const ClusterView& view);
+  // Call when the server starts to answer clients.
+  void StartServing() { serving_start_time_ = loop_.Now(); }
+  // Bracket the commit of a location record. `latency` is unset if it has failed.
+  void BeginLocation() { ++pending_location_count_; }
+  void EndLocation(std::optional<Duration> latency);
+
+ private:
+  Task<> Run();
+  void SampleDisk();
+  // Whether the server is slow, and its event loop's `lateness` or its location records take much
+  // longer than a whole flow takes at its peers.
+  bool IsBottleneck(Duration lateness);
+  // A moving average, or 0 while no call has recently waited for a location record.
+  Duration GetLocationLatency() const;
+
+  EventLoop& loop_;
+  Store& store_;
+  Options options_;
+  const Duration timeout_;
+  // Shorter, because finding that the server is slow has already taken seconds.
+  const Duration crawl_timeout_;
+  PeerLoadSampler peer_loads_;
+  FlowHealth writes_;
+  FlowHealth reads_;
+
+  Duration location_latency_{};
+  std::size_t pending_location_count_ = 0;
+  TimePoint last_location_time_;
+  // The time for which it has been the bottleneck, less the time for which it has not.
+  Duration crawl_time_{};
+
+  std::optional<TimePoint> serving_start_time_;
+  Revision unfit_revision_ = 0;
+  TimePoint unreachable_end_time_;
+
+  StoreStatistics statistics_;
+  LogPosition position_ = 0;
+  int write_stall_count_ = 0;
+  int read_stall_count_ = 0;
+  TaskScope pending_appends_;  // Empty once the appends before the last sample have ended.
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow
