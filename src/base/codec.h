@@ -13,10 +13,12 @@
 #include "base/bytes.h"
 #include "base/result.h"
 
-// Lists the members of a struct that Encode and Decode process, in format order.
-#define SF_FIELDS(...)                               \
-  auto GetFields() { return std::tie(__VA_ARGS__); } \
-  auto GetFields() const { return std::tie(__VA_ARGS__); }
+// Lists the members of a struct that Encode and Decode process, in format order. VisitFields passes
+// them all to one call of `visitor`. A std::tuple for each struct would double the time to parse
+// the protocol's headers.
+#define SF_FIELDS(...)                                              \
+  auto VisitFields(auto&& visitor) { return visitor(__VA_ARGS__); } \
+  auto VisitFields(auto&& visitor) const { return visitor(__VA_ARGS__); }
 
 // The binary encoding of the wire, disk and etcd formats. Integers and enums are little-endian at
 // their declared width. Strings and vectors have a 32-bit count; optionals and variants have an
@@ -65,7 +67,7 @@ class Encoder {
     if constexpr (requires { value.EncodeTo(*this); }) {
       value.EncodeTo(*this);
     } else {
-      std::apply([&](const auto&... fields) { (this->Write(fields), ...); }, value.GetFields());
+      value.VisitFields([&](const auto&... fields) { (this->Write(fields), ...); });
     }
   }
 
@@ -137,14 +139,20 @@ class Decoder {
     if constexpr (requires { value.DecodeFrom(*this); }) {
       return value.DecodeFrom(*this);
     } else {
-      return std::apply([&](auto&... fields) { return (this->Read(fields) && ...); },
-                        value.GetFields());
+      return value.VisitFields([&](auto&... fields) { return (this->Read(fields) && ...); });
     }
   }
 
  private:
   ByteView input_;
 };
+
+// Compares the members that SF_FIELDS lists.
+template <typename T>
+bool HaveEqualFields(const T& left, const T& right) {
+  const auto tie = [](const auto&... fields) { return std::tie(fields...); };
+  return left.VisitFields(tie) == right.VisitFields(tie);
+}
 
 template <typename T>
 ByteVector Encode(const T& value) {

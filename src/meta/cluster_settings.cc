@@ -76,7 +76,7 @@ Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLo
   }
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<ClusterSettings>(kSettingsKey));
   const ClusterSettings requested = ApplyOptions(stored.value, options);
-  if (requested.GetFields() != stored.value.GetFields()) {
+  if (!HaveEqualFields(requested, stored.value)) {
     co_return MakeError(EINVAL, "the cluster was created with {}, which cannot be changed to {}",
                         FormatSettings(stored.value), FormatSettings(requested));
   }

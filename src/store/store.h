@@ -76,7 +76,7 @@ struct DataAddress {
   // From DataHasher; 0 for data that disk format 1 or 2 wrote. It is encoded separately.
   std::uint32_t hash = 0;
   SF_FIELDS(generation, segment, offset, size, crc, neighbours_begin, neighbours_end)
-  bool operator==(const DataAddress& other) const { return GetFields() == other.GetFields(); }
+  bool operator==(const DataAddress& other) const { return HaveEqualFields(*this, other); }
 };
 
 struct StoredFragment {

@@ -75,7 +75,7 @@ class InputReader {
   template <typename T>
   requires std::is_class_v<T>
   void Fill(T& value) {
-    std::apply([this](auto&... fields) { (this->Fill(fields), ...); }, value.GetFields());
+    value.VisitFields([this](auto&... fields) { (this->Fill(fields), ...); });
   }
 
   ByteView input_;

@@ -54,7 +54,7 @@ void NamespaceHints::SaveLookup(pid_t thread_id, const PathReference& path, cons
 std::optional<EntryVersion> NamespaceHints::TakeLookup(pid_t thread_id, const PathReference& path) {
   const std::scoped_lock lock(mutex_);
   const auto saved = lookups_.extract(thread_id);
-  if (saved.empty() || saved.mapped().path.GetFields() != path.GetFields()) return std::nullopt;
+  if (saved.empty() || !HaveEqualFields(saved.mapped().path, path)) return std::nullopt;
   return saved.mapped().version;
 }
 
@@ -67,7 +67,7 @@ std::optional<std::string> NamespaceHints::FindNameBeforeRename(pid_t thread_id,
   const SavedLookup& saved = found->second;
   const bool is_renamed = saved.may_be_rename_source && saved.version.file == file.id &&
                           saved.version.entry_revision != file.entry_revision &&
-                          saved.path.GetFields() != path.GetFields();
+                          !HaveEqualFields(saved.path, path);
   return is_renamed ? std::optional(saved.path.path) : std::nullopt;
 }
 

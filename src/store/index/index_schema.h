@@ -68,7 +68,7 @@ void AppendKeyPart(std::string& key, T value) {
   }
 }
 inline void AppendKeyPart(std::string& key, const FragmentKey& fragment) {
-  std::apply([&](auto... fields) { (AppendKeyPart(key, fields), ...); }, fragment.GetFields());
+  fragment.VisitFields([&](auto... fields) { (AppendKeyPart(key, fields), ...); });
 }
 
 }  // namespace internal
