@@ -119,4 +119,9 @@ bool FileState::IsSizeDamaged(ServerId server) const {
   return GetDamageEnd(server) == kMaxFileSize;
 }
 
+bool FileState::IsSizeDamaged() const {
+  return std::ranges::any_of(damage_marks,
+                             [this](const DamageMark& mark) { return IsSizeDamaged(mark.server); });
+}
+
 }  // namespace stripeflow

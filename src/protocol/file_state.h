@@ -87,6 +87,8 @@ struct FileState {
   Version GetDamageVersion(ServerId server) const;
   // Whether `server` may have lost marks that no later truncate has replaced.
   bool IsSizeDamaged(ServerId server) const;
+  // The same for any server.
+  bool IsSizeDamaged() const;
   // The local offset up to which no later truncate has removed what the damage mark of `server`
   // covers; 0 without a mark.
   std::uint64_t GetDamageEnd(ServerId server) const;

@@ -237,6 +237,22 @@ TEST_F(DamageMarkTest, RebuildAfterTheLossOfBothSizeMarksKeepsTheSizeAnErrorAndT
   EXPECT_THAT(ListDamagedHomes(*file_), testing::UnorderedElementsAreArray(mark_holders));
 }
 
+// The query leaves out the rebuilt shard and one more server, which are the two damaged ones.
+TEST_F(DamageMarkTest, SizeStaysAnErrorWithoutAReplyFromADamagedServer) {
+  config_.server_count = 6;
+  Start(/*rebuild_delay=*/0s);
+  // The size mark goes to the home of the last byte and to the next id.
+  std::uint64_t offset = kFileSize;
+  while (scenario_->GetHome(*file_, offset).id() != 5) offset += kStripeSize;
+  scenario_->Write(*file_, {offset, kStripeSize});
+  EmptyAndRepairDisks({5, 0});
+  RebuildShard(5);
+  ASSERT_EQ(GetShard(5).acting_owner, 0);
+  GetServer(0).SetPaused(true);
+  EXPECT_EQ(scenario_->Run(scenario_->client(1).GetSize(*file_, kLongTimeout)).status().code(),
+            EIO);
+}
+
 TEST_F(DamageMarkTest, LossOfAnAbsentSpareDamagesOnlyTheFilesFromBeforeItsFailover) {
   config_.server_count = 3;
   Start(kNeverRebuilds);

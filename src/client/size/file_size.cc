@@ -95,8 +95,8 @@ class SizeRound {
       call_.known_size().Merge(known.truncate_revision, end);
       co_return call_.known_size().truncate_revision == known.truncate_revision;
     }
-    co_return MakeError(EIO, "server {} lost size marks; the size is at least {}", damaged_server_,
-                        call_.known_size().size);
+    co_return MakeError(EIO, "server {} reports lost size marks; the size is at least {}",
+                        damaged_server_, call_.known_size().size);
   }
 
  private:

@@ -238,7 +238,7 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   }
   co_return SizeReply{state.GetSize(),
                       state.GetTruncateRevision(),
-                      state.IsSizeDamaged(context_.server_id),
+                      state.IsSizeDamaged(),
                       summary.fragment_size,
                       state.GetWriteTime(),
                       is_provisional,
