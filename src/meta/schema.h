@@ -97,6 +97,9 @@ inline constexpr Table kSessionOwners{"/stripeflow/owner/"};  // Session id: Pro
 inline constexpr Table kOrphans{"/stripeflow/orphan/"};       // Session id, file id: Marker.
 inline constexpr Table kLockedFiles{"/stripeflow/locked/"};   // Session id, file id: Marker.
 inline constexpr Table kLocks{"/stripeflow/lock/"};           // File id: vector of FileLock.
+// Session id: Marker, whose revision is that of the latest SessionProbe.
+inline constexpr Table kSessionProbes{"/stripeflow/probe/"};
+inline constexpr Table kProbeAnswers{"/stripeflow/probe_answer/"};  // Session id: ProbeAnswer.
 
 // The value of a key that matters only by its existence or its revision.
 struct Marker {
@@ -233,6 +236,12 @@ struct SessionRecord {
 struct SessionLease {
   bool is_ended = false;
   SF_FIELDS(is_ended)
+};
+
+// The session's process was alive after `probe_revision`.
+struct ProbeAnswer {
+  Revision probe_revision = 0;
+  SF_FIELDS(probe_revision)
 };
 
 // Replace kCommitRevision with `revision`.

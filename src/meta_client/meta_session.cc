@@ -83,30 +83,40 @@ Task<Result<SessionId>> MetaSession::SendLock(FileId file, FileLock lock, std::u
 
 Task<Result<std::optional<FileLock>>> MetaSession::TestLock(FileId file, FileLock lock,
                                                             TimePoint deadline) {
-  lock.session = session_;
-  const TestLockRequest request{.file = file, .lock = lock};
-  SF_CO_ASSIGN_OR_RETURN(const LockReply reply, co_await client_.Call(request, deadline));
-  co_return reply.conflict;
+  const Duration timeout = deadline - loop_.Now();
+  TestLockRequest request{.file = file, .lock = lock};
+  while (true) {
+    request.lock.session = session_;
+    SF_CO_ASSIGN_OR_RETURN(const TestLockReply reply, co_await client_.Call(request, deadline));
+    if (!reply.pending_probe) co_return reply.conflict;
+    request.probe = *reply.pending_probe;
+    if (deadline != TimePoint::max()) deadline = loop_.Now() + timeout;
+  }
 }
 
 Task<Status> MetaSession::WaitForLock(FileId file, FileLock lock, TimePoint deadline) {
   while (true) {
     lock.session = session_;
     const TestLockRequest request{.file = file, .lock = lock, .waits = true};
-    SF_CO_ASSIGN_OR_RETURN(const LockReply reply, co_await client_.Call(request, deadline));
+    SF_CO_ASSIGN_OR_RETURN(const TestLockReply reply, co_await client_.Call(request, deadline));
     if (!reply.conflict) co_return Status();
   }
 }
 
 Task<> MetaSession::RenewUntilClosed(SessionId session) {
-  const RenewSessionRequest request{.session = session};
+  RenewSessionRequest request{.session = session};
+  bool has_new_probe = false;
   // A restore of etcd can bring a deleted session back, with its orphans.
   for (bool is_deleted = false; renewed_sessions_.contains(session);) {
-    co_await SleepFor(loop_, is_deleted ? lease_duration_ / 2
-                                        : std::min(2 * kHeartbeatInterval, lease_duration_ / 4));
+    if (!has_new_probe) {
+      co_await SleepFor(loop_, is_deleted ? lease_duration_ / 2
+                                          : std::min(2 * kHeartbeatInterval, lease_duration_ / 4));
+    }
     const TimePoint send_time = loop_.Now();
     const Result<RenewSessionReply> reply =
         co_await client_.Call(request, send_time + lease_duration_ / 2);
+    has_new_probe = reply.ok() && reply->probe_revision > request.answered_probe_revision;
+    if (has_new_probe) request.answered_probe_revision = reply->probe_revision;
     is_deleted = reply.status().code() == kSessionLostError;
     if (is_deleted || (reply.ok() && reply->has_lost_locks)) MarkLost(session);
     if (reply.ok() && session_ == session) {

@@ -34,7 +34,8 @@ class MetaSession {
   // task is cancelled or returns ETIMEDOUT, and later requests are applied after it.
   Task<Result<SessionId>> SetLock(FileId file, FileLock lock, TimePoint deadline,
                                   std::uint32_t uid = 0);
-  // F_GETLK: returns a lock that conflicts with `lock`, if any.
+  // F_GETLK: returns a lock that conflicts with `lock`, if any. For a shared lock, it may wait
+  // until the holder answers a SessionProbe or its lease expires, even beyond `deadline`.
   Task<Result<std::optional<FileLock>>> TestLock(FileId file, FileLock lock, TimePoint deadline);
   // Returns once `lock` had no conflict. It acquires nothing, so it can be cancelled at any time.
   // A blocking lock alternates SetLock and this call.

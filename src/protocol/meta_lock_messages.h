@@ -53,7 +53,8 @@ struct OpenSessionRequest {
 
 struct RenewSessionReply {
   bool has_lost_locks = false;
-  SF_FIELDS(has_lost_locks)
+  Revision probe_revision = 0;  // Of the session's latest SessionProbe.
+  SF_FIELDS(has_lost_locks, probe_revision)
 };
 
 // An expired session has lost its locks for good, but can be renewed for as long as it has orphans.
@@ -62,7 +63,8 @@ struct RenewSessionRequest {
   static constexpr MessageType kType = 193;
   using Reply = RenewSessionReply;
   SessionId session = 0;
-  SF_FIELDS(session)
+  Revision answered_probe_revision = 0;  // The highest `probe_revision` of the earlier replies.
+  SF_FIELDS(session, answered_probe_revision)
 };
 
 // Releases the session's locks and orphans.
@@ -111,15 +113,31 @@ struct SetLockRequest {
   SF_FIELDS(file, lock, sequence, uid)
 };
 
-// Changes nothing.
+// Asks whether the process of `session` is alive. It learns `revision` only from the reply to a
+// renewal, so no message that it sent before the probe can answer it.
+struct SessionProbe {
+  SessionId session = 0;
+  Revision revision = 0;
+  SF_FIELDS(session, revision)
+};
+
+struct TestLockReply {
+  std::optional<FileLock> conflict;
+  // If set, the holder of `conflict` may be dead, and the client repeats the request with this.
+  std::optional<SessionProbe> pending_probe;
+  SF_FIELDS(conflict, pending_probe)
+};
+
+// Changes no lock.
 struct TestLockRequest {
   static constexpr MessageType kType = 196;
-  using Reply = LockReply;
+  using Reply = TestLockReply;
   FileId file = 0;
   FileLock lock;
   // Delays the reply for a fraction of a second, or until the conflict has ended.
   bool waits = false;
-  SF_FIELDS(file, lock, waits)
+  SessionProbe probe;
+  SF_FIELDS(file, lock, waits, probe)
 };
 
 }  // namespace stripeflow

@@ -193,7 +193,6 @@ Task<Result<std::optional<FileLock>>> FindLastingConflict(Shard& shard, FileId i
   while (true) {
     SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
                            co_await link.session().TestLock(id, lock, link.GetDeadline()));
-    if (conflict && conflict->session == 0) continue;  // Until its holder renews or expires.
     if (!conflict || conflict->pid != 0 || shard.loop().Now() >= wait_deadline) co_return conflict;
     SF_CO_RETURN_IF_ERROR(co_await link.WaitForLock(id, lock, wait_deadline));
   }

@@ -1,9 +1,9 @@
 #include "meta/locks/lock_manager.h"
 
 #include <algorithm>
-#include <map>
 
 #include "meta/locks/lock_pages.h"
+#include "meta/locks/session_check.h"
 #include "meta/namespace/migration_manager.h"
 
 namespace stripeflow::meta {
@@ -99,6 +99,25 @@ bool NeedsLiveHolder(const LockList& locks, const FileLock& lock, const FileLock
                               [&](const FileLock& held) { return HaveSameOwner(held, lock); });
 }
 
+// Returns whether `session` has answered `probe`. A probe of another session is replaced first.
+Task<Result<bool>> PollProbe(KeyValueStore& store, SessionId session, SessionProbe& probe) {
+  if (probe.session == session) {
+    const std::string key = kProbeAnswers.GetKey(session);
+    SF_CO_ASSIGN_OR_RETURN(const auto answer, co_await ReadValue<ProbeAnswer>(store, key));
+    co_return answer.value.probe_revision >= probe.revision;
+  }
+  Operation operation(store, /*is_retry=*/false);
+  const Status status = co_await RequireOpenSession(operation, session);
+  if (status.code() == kSessionLostError) co_return false;
+  SF_CO_RETURN_IF_ERROR(status);
+  operation.Write(kSessionProbes.GetKey(session), Marker());
+  const Result<Revision> revision = co_await operation.Commit();
+  if (IsConflict(revision.status())) co_return false;
+  SF_CO_RETURN_IF_ERROR(revision);
+  probe = {session, *revision};
+  co_return false;
+}
+
 }  // namespace
 
 Task<Result<LockReply>> LockManager::SetLock(SetLockRequest request) {
@@ -115,29 +134,25 @@ Task<Result<LockReply>> LockManager::SetLock(SetLockRequest request) {
                       code == ENOSPC ? "the metadata store is full" : "it has too many");
 }
 
-Task<Result<LockReply>> LockManager::TestLock(TestLockRequest request) {
+Task<Result<TestLockReply>> LockManager::TestLock(TestLockRequest request) {
   SF_CO_RETURN_IF_ERROR(ValidateLock(request.lock));
   EventLoop& loop = runner_.loop();
   const TimePoint deadline = loop.Now() + kMaxWaitTime;
-  std::map<SessionId, Revision> first_lease_revisions;
   for (bool is_first_read = true;; is_first_read = false) {
     Operation read(runner_.store(), /*is_retry=*/false);
     SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadLocks(read, request.file));
-    LockReply reply{FindConflict(stored.locks, request.lock)};
+    TestLockReply reply{FindConflict(stored.locks, request.lock)};
     if (!reply.conflict) co_return reply;
     if (request.waits) {
       if (loop.Now() >= deadline) co_return reply;
     } else {
       if (!NeedsLiveHolder(stored.locks, request.lock, *reply.conflict)) co_return reply;
-      const SessionId holder = reply.conflict->session;
-      const std::string key = kSessionLeases.GetKey(holder);
-      SF_CO_ASSIGN_OR_RETURN(const auto lease,
-                             co_await ReadValue<SessionLease>(runner_.store(), key));
-      const Revision first_revision =
-          first_lease_revisions.try_emplace(holder, lease.revision).first->second;
-      if (!lease.value.is_ended && lease.revision > first_revision) co_return reply;
+      SF_CO_ASSIGN_OR_RETURN(
+          const bool is_alive,
+          co_await PollProbe(runner_.store(), reply.conflict->session, request.probe));
+      if (is_alive) co_return reply;
       if (!is_first_read && loop.Now() >= deadline) {
-        reply.conflict->session = 0;  // The holder may be dead, so the client repeats the request.
+        reply.pending_probe = request.probe;
         co_return reply;
       }
     }

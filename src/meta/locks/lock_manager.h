@@ -11,7 +11,7 @@ class LockManager {
       : runner_(runner), space_(space), lock_changed_(runner.loop()) {}
 
   Task<Result<LockReply>> SetLock(SetLockRequest request);
-  Task<Result<LockReply>> TestLock(TestLockRequest request);
+  Task<Result<TestLockReply>> TestLock(TestLockRequest request);
   // Removes all locks of `session` on `file`.
   Task<Status> ReleaseLocks(SessionId session, FileId file);
 

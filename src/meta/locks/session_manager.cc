@@ -46,7 +46,10 @@ Task<Result<OpenSessionReply>> SessionManager::Open(Operation& operation,
 Task<Result<RenewSessionReply>> RenewSession(Operation& operation,
                                              const RenewSessionRequest& request) {
   const std::string key = kSessionLeases.GetKey(request.session);
-  std::vector<KeyRange> keys = {{key}, {kRollbackKey}};
+  const std::string probe_key = kSessionProbes.GetKey(request.session);
+  const std::string answer_key = kProbeAnswers.GetKey(request.session);
+  std::vector<KeyRange> keys = {{key}, {kRollbackKey}, {probe_key}};
+  if (request.answered_probe_revision != 0) keys.push_back({answer_key});
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<SessionLease>(key));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RollbackRecord>(kRollbackKey));
@@ -56,7 +59,15 @@ Task<Result<RenewSessionReply>> RenewSession(Operation& operation,
     co_return RenewSessionReply{.has_lost_locks = true};
   }
   operation.Write(key, lease.value);
-  co_return RenewSessionReply{.has_lost_locks = lease.value.is_ended};
+  if (request.answered_probe_revision != 0) {
+    SF_CO_ASSIGN_OR_RETURN(const auto answer, co_await operation.Read<ProbeAnswer>(answer_key));
+    if (request.answered_probe_revision > answer.value.probe_revision)
+      operation.Write(answer_key, ProbeAnswer{request.answered_probe_revision});
+  }
+  // It is not watched, since frequent probes would then keep the lease from being renewed.
+  SF_CO_ASSIGN_OR_RETURN(const auto probe,
+                         co_await ReadValue<Marker>(operation.store(), probe_key));
+  co_return RenewSessionReply{lease.value.is_ended, probe.revision};
 }
 
 Task<Result<EmptyReply>> SessionManager::Close(CloseSessionRequest request) {
@@ -126,7 +137,10 @@ Task<Status> SessionManager::EndSession(SessionId id, std::optional<Revision> le
     retained_sessions_[id] = {owner.value, runner_.loop().Now()};
     co_return Status();
   }
-  const Transaction deletion{.deletions = {{kSessionLeases.GetKey(id)}, {owner_key}}};
+  const Transaction deletion{.deletions = {{kSessionLeases.GetKey(id)},
+                                           {owner_key},
+                                           {kSessionProbes.GetKey(id)},
+                                           {kProbeAnswers.GetKey(id)}}};
   const Result<TransactionResult> result = co_await runner_.store().Execute(deletion);
   co_return result.status();
 }

@@ -136,17 +136,14 @@ TEST_F(SessionTest, OnlyARenewalConfirmsASharedLockToAnOwnerWithoutLocks) {
   const auto find_conflict = [&] {
     return *RunTask(other_.TestLock(kFile, kExclusive, GetDeadline()));
   };
-  const TimePoint deadline = simulator_.Now() + 1min;
-  while (find_conflict().value().session != session) ASSERT_LT(simulator_.Now(), deadline);
+  EXPECT_EQ(find_conflict().value().session, session);
   simulator_.fabric().SetIsolated("holder", true);
   ASSERT_EQ(SetLock(other_, kShared), 0);
   EXPECT_EQ(find_conflict().value().session, session);
   ASSERT_EQ(SetLock(other_, kUnlock), 0);
-  ASSERT_TRUE(find_conflict());
-  while (const auto conflict = find_conflict()) ASSERT_EQ(conflict->session, 0);
+  EXPECT_FALSE(find_conflict());
 }
 
-// A known bug: see journal/bugs/sqlite-trusts-index-of-killed-mount.md.
 TEST_F(SessionTest, ADelayedRenewalDoesNotConfirmTheLockOfAStoppedHolder) {
   ASSERT_EQ(SetLock(holder_, kShared), 0);
   simulator_.fabric().HoldBytes("holder", "meta0");
@@ -160,8 +157,7 @@ TEST_F(SessionTest, ADelayedRenewalDoesNotConfirmTheLockOfAStoppedHolder) {
   ASSERT_FALSE(RunTask(wait_for_reply(100ms)));
   simulator_.fabric().ReleaseBytes("holder", "meta0");
   ASSERT_TRUE(RunTask(wait_for_reply(kLeaseExpiryTime)));
-  const std::optional<FileLock> conflict = test::GetValue(call.TakeResult());
-  test::ExpectKnownFailure(conflict && conflict->session != 0, /*failure=*/true, /*success=*/false);
+  EXPECT_FALSE(test::GetValue(call.TakeResult()));
 }
 
 TEST_F(SessionTest, SessionOutlastsAnOutageOfTheStore) {
