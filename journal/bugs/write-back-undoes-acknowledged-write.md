@@ -15,9 +15,12 @@ so the comparison of a second one passed, and that hid the second attempt.
 With the writer's mount paused between round trips, a second independent test lost 118 of 148 writes. Servers now merge only announcements of one kind.
 
 **A third cause:** A write did not repeat the bytes of a later, concurrent write of its own client, even if that one had been killed before it sent them.
-It now omits them only if the later write has succeeded, with its own repetitions, or is in progress.
+Omitting them only while the later write was in progress was not enough, since that write could still fail.
 
-**Still open:** A later write that is in progress when the earlier one decides what to repeat can still fail, and then the bytes are those of neither.
+A write now takes its versions only after each earlier, overlapping write of its client has returned, and repeats all of its replaced bytes.
+Writes that have their versions already (appends and buffered writes) do not wait.
+
+**Cost of that wait (counted):** Overlapping writes of one client take one write's latency each, where each had added one round trip. Disjoint writes are not affected.
 
 | Other option | Why it was not built |
 |---|---|
@@ -26,4 +29,4 @@ It now omits them only if the later write has succeeded, with its own repetition
 | Repeat with the later write's bytes | A cancelled write's bytes would get a new version, and could replace a write that started after the cancellation. |
 
 **Test:** `ReplacementTest.ConsecutiveReplacementsDoNotUndoAWrite`, `AppendsDoNotHideAReplacement` and `AWriteRepeatsTheBytesOfACancelledLaterWrite`.
-`AWriteDoesNotRelyOnALaterWriteThatCanStillFail` expects the open failure, and `ASlowWriteFinishesDuringContinuousReplacements` the timeout.
+`AWriteDoesNotRelyOnALaterWriteThatCanStillFail` kills the client during the later write. `ASlowWriteFinishesDuringContinuousReplacements` expects the timeout.

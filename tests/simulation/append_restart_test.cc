@@ -1,4 +1,3 @@
-#include "client/write/write_order.h"
 #include "client/write/write_versions.h"
 #include "server/control/append_table.h"
 #include "simulation/scenario.h"
@@ -218,18 +217,26 @@ TEST_F(ReplacementTest, AWriteRepeatsTheBytesOfACancelledLaterWrite) {
   EXPECT_EQ(ReadRecord(), ByteVector(kRecordSize, written_data_[0]));
 }
 
-// Two known bugs: see journal/bugs/write-back-undoes-acknowledged-write.md.
 TEST_F(ReplacementTest, AWriteDoesNotRelyOnALaterWriteThatCanStillFail) {
-  constexpr FileId kFile = 1;
-  client::WriteOrder order(scenario_.client(0).loop());
-  const std::vector<WriteExtent> extents = {{0, record_}};
-  client::WriteOrder::Entry write(order, kFile, extents, {kRecordSize});
-  client::WriteOrder::Entry later_write(order, kFile, extents, {kRecordSize});
-  order.RecordAppends(kFile,
-                      {.entries = {{.append = {.extent = {0, 4096}, .is_replacement = true}}}});
-  test::ExpectKnownFailure(write.ListAppendedParts().empty(), /*failure=*/true, /*success=*/false);
+  SF_EXPECT_OK(scenario_.Wait(StartWrite(kRecordSize, kLongTimeout)));  // Opens the connection.
+  RunOnSecondClient(second_engine_.Write(OpenFile(), {{0, record_}}, GetDeadline()));
+  const std::string client_host = scenario_.clients()[0]->host();
+  scenario_.fabric().HoldBytes(scenario_.GetHome(file_, 0).host(), client_host);
+  const auto write = StartWrite(kRecordSize, kLongTimeout);
+  scenario_.RunFor(10ms);
+  RunOnSecondClient(ReplaceBytes(kRecordSize));
+  scenario_.fabric().HealAll();
+  // At this bandwidth, the later write's data is in transit for 200 ms.
+  scenario_.fabric().SetBandwidth(client_host, 20 * kKiB);
+  const auto later_write = StartWrite(kStripeSize, kLongTimeout);
+  SF_EXPECT_OK(scenario_.Wait(write));
+  ASSERT_FALSE(later_write->has_value());
+  scenario_.fabric().DropConnections(scenario_.GetHome(file_, 0).host(), client_host);
+  scenario_.clients()[0]->Kill();
+  EXPECT_EQ(ReadRecord(), ByteVector(kRecordSize, written_data_[0]));
 }
 
+// A known bug: see journal/bugs/write-back-undoes-acknowledged-write.md.
 TEST_F(ReplacementTest, ASlowWriteFinishesDuringContinuousReplacements) {
   scenario_.fabric().SetBandwidth(scenario_.clients()[0]->host(), 20 * kKiB);
   SF_EXPECT_OK(scenario_.Wait(StartWrite(kStripeSize, 1s)));

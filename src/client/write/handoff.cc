@@ -138,7 +138,6 @@ Task<Status> WriteForActingOwner(WriteSlice& slice, std::span<PendingFragment> f
 
 Task<Status> WriteShare(WriteSlice& slice, PendingShare& share) {
   Call& call = slice.call;
-  co_await share.order->WaitForPredecessors(share.stripe_index);
   const std::size_t min_server_count = call.has_parity() ? 3 : 2;
   const bool allows_bypass =
       call.options().avoids_stragglers && call.layout().servers.size() >= min_server_count;

@@ -48,7 +48,7 @@ class WriteCall {
         access_(access),
         grants_(std::move(grants)),
         slicer_(call, extents),
-        order_(call.engine().write_order, call.file(), extents, GetShareSizes(),
+        order_(call.engine().write_order, call.file(), extents,
                /*is_append=*/!grants_.empty()),
         total_size_(GetTotalSize(extents)),
         tasks_(call.loop()) {
@@ -111,21 +111,13 @@ class WriteCall {
     co_return order_.ListAppendedParts();
   }
 
-  void MarkSucceeded() { order_.MarkSucceeded(); }
+  Task<> WaitForPredecessors() const { return order_.WaitForPredecessors(); }
 
   bool MayOverlapReplacement() const {
     return order_.has_seen_replacement() || order_.may_have_missed_appends();
   }
 
  private:
-  std::vector<std::uint64_t> GetShareSizes() const {
-    std::vector<std::uint64_t> sizes(call_.layout().stripe_count);
-    for (const auto& share : slicer_.shares()) {
-      sizes[share.stripe_index()] = share.remaining_size();
-    }
-    return sizes;
-  }
-
   bool IsLastByteTaken(const Share<WriteExtent>& share) const {
     return share.home() == mark_.home && share.remaining_size() == 0;
   }
@@ -147,7 +139,7 @@ class WriteCall {
     slice.shares.reserve(slicer_.shares().size());
     const PendingShare* last_share = nullptr;
     slicer_.TakeSlice([&](Share<WriteExtent>& source) {
-      slice.AddShare(source, order_, GetFlowChunkCount(source));
+      slice.AddShare(source, GetFlowChunkCount(source));
       if (!grants_.empty()) slice.shares.back().AcceptGrant(grants_.at(source.home()));
       if (!IsLastByteTaken(source)) return;
       last_share = &slice.shares.back();
@@ -240,13 +232,13 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
   WriteCall write(call, extents, access);
-  if (versions != nullptr) write.UseVersions(*versions);
-  SF_CO_RETURN_IF_ERROR(co_await write.Run());
   if (versions != nullptr) {
-    SF_CO_RETURN_IF_ERROR(co_await write.CheckNotReplaced(*versions));
-    write.MarkSucceeded();
-    co_return Status();
+    write.UseVersions(*versions);
+    SF_CO_RETURN_IF_ERROR(co_await write.Run());
+    co_return co_await write.CheckNotReplaced(*versions);
   }
+  co_await write.WaitForPredecessors();
+  SF_CO_RETURN_IF_ERROR(co_await write.Run());
   SF_CO_ASSIGN_OR_RETURN(auto appended_parts, co_await write.FindAppendedParts());
   while (!appended_parts.empty()) {
     const std::vector<WriteExtent> parts = std::exchange(appended_parts, {});
@@ -257,7 +249,6 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
     if (!rewrite.MayOverlapReplacement()) break;
     SF_CO_ASSIGN_OR_RETURN(appended_parts, co_await rewrite.FindAppendedParts());
   }
-  write.MarkSucceeded();
   co_return Status();
 }
 

@@ -5,53 +5,33 @@
 
 namespace stripeflow::client {
 
-template <typename Predicate>
-WriteOrder::Entry* WriteOrder::Entry::FindOverlappedWrite(Predicate is_match) const {
+WriteOrder::Entry* WriteOrder::Entry::FindPredecessor() const {
   const auto& entries = writes_.entries_by_offset;
   for (auto position = entries.lower_bound(GetEnd(extents_.back())); position != entries.begin();) {
     const auto [offset, other] = *--position;
     if (offset + writes_.max_span_size <= extents_.front().offset) break;
-    if (other->sequence_ < sequence_ && DoExtentsOverlap(other->extents_, extents_) &&
-        is_match(*other)) {
-      return other;
-    }
+    if (other->sequence_ < sequence_ && DoExtentsOverlap(other->extents_, extents_)) return other;
   }
   return nullptr;
 }
 
 WriteOrder::Entry::Entry(WriteOrder& order, FileId file, std::span<const WriteExtent> extents,
-                         std::vector<std::uint64_t> share_sizes, bool is_append)
+                         bool is_append)
     : order_(order),
       file_(file),
       writes_(order.writes_by_file_[file]),
       position_(writes_.entries_by_offset.emplace(extents.front().offset, this)),
       sequence_(++writes_.last_sequence),
       extents_(extents),
-      unversioned_sizes_(std::move(share_sizes)),
-      changed_(order.loop_),
+      ended_(order.loop_),
       is_append_(is_append) {
   SetStartTime(order.loop_.Now());
   writes_.max_span_size =
       std::max(writes_.max_span_size, GetEnd(extents.back()) - extents.front().offset);
 }
 
-void WriteOrder::Entry::AddExtentsTo(std::map<std::uint64_t, std::uint64_t>& ends_by_offset) const {
-  if (is_append_) return;  // It replaces no earlier write.
-  for (const WriteExtent& extent : extents_) {
-    std::uint64_t& end = ends_by_offset[extent.offset];
-    end = std::max(end, GetEnd(extent));
-  }
-}
-
-void WriteOrder::Entry::MarkSucceeded() {
-  FindOverlappedWrite([&](Entry& earlier) {
-    AddExtentsTo(earlier.later_ends_by_offset_);
-    return false;
-  });
-}
-
 WriteOrder::Entry::~Entry() {
-  changed_.NotifyAll();
+  ended_.NotifyAll();
   writes_.entries_by_offset.erase(position_);
   if (writes_.entries_by_offset.empty()) order_.writes_by_file_.erase(file_);
 }
@@ -61,51 +41,18 @@ void WriteOrder::Entry::SetStartTime(TimePoint start_time) {
   writes_.min_start_time = std::min(writes_.min_start_time, start_time);
 }
 
-Task<> WriteOrder::Entry::WaitForPredecessors(std::uint32_t stripe_index) {
-  for (;;) {
-    Entry* predecessor = FindPredecessor(stripe_index);
-    if (predecessor == nullptr) co_return;
-    co_await predecessor->changed_.Wait();
-  }
-}
-
-void WriteOrder::Entry::AddVersionedBytes(std::uint32_t stripe_index, std::uint64_t size) {
-  unversioned_sizes_[stripe_index] -= size;
-  if (unversioned_sizes_[stripe_index] == 0) changed_.NotifyAll();
-}
-
-WriteOrder::Entry* WriteOrder::Entry::FindPredecessor(std::uint32_t stripe_index) const {
-  return FindOverlappedWrite([&](const Entry& earlier) {
-    const std::vector<std::uint64_t>& sizes = earlier.unversioned_sizes_;
-    return stripe_index < sizes.size() && sizes[stripe_index] > 0;
-  });
+Task<> WriteOrder::Entry::WaitForPredecessors() const {
+  while (Entry* predecessor = FindPredecessor()) co_await predecessor->ended_.Wait();
 }
 
 std::vector<WriteExtent> WriteOrder::Entry::ListAppendedParts() const {
   std::vector<WriteExtent> parts;
   const Extent span = GetSpanningExtent(appended_span_, replaced_span_);
-  if (span.size == 0) return parts;
-  auto later_ends_by_offset = later_ends_by_offset_;
-  for (const auto& [start_offset, other] : writes_.entries_by_offset) {
-    if (start_offset >= GetEnd(extents_.back())) break;
-    if (other->sequence_ > sequence_ && DoExtentsOverlap(other->extents_, extents_))
-      other->AddExtentsTo(later_ends_by_offset);
-  }
-  auto later = later_ends_by_offset.begin();
-  std::uint64_t offset = span.offset;
   for (const WriteExtent& extent : extents_) {
+    const std::uint64_t offset = std::max(extent.offset, span.offset);
     const std::uint64_t end = std::min(GetEnd(extent), span.end());
-    for (offset = std::max(offset, extent.offset); offset < end;) {
-      const std::uint64_t part_end =
-          later == later_ends_by_offset.end() ? end : std::min(end, later->first);
-      if (offset < part_end) {
-        parts.push_back({offset, extent.data.subspan(offset - extent.offset, part_end - offset)});
-        offset = part_end;
-      } else {
-        offset = std::max(offset, later->second);
-        ++later;
-      }
-    }
+    if (offset < end)
+      parts.push_back({offset, extent.data.subspan(offset - extent.offset, end - offset)});
   }
   return parts;
 }

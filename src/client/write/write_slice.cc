@@ -94,12 +94,10 @@ void PendingShare::AcceptGrant(const VersionGrant& new_grant) {
   if (grant) return;
   grant = new_grant;
   for (PendingFragment& fragment : fragments) fragment.member.fragment.version = new_grant.version;
-  order->AddVersionedBytes(stripe_index, size);
 }
 
-void WriteSlice::AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order,
-                          std::size_t max_chunk_count) {
-  PendingShare share{.home = source.home(), .stripe_index = source.stripe_index(), .order = &order};
+void WriteSlice::AddShare(Share<WriteExtent>& source, std::size_t max_chunk_count) {
+  PendingShare share{.home = source.home()};
   while (source.remaining_size() > 0 && share.fragments.size() < max_chunk_count) {
     SharePart<ByteView> part = source.Take(call.GetChunkSize(), kMaxFragmentExtentCount);
     PendingFragment& fragment = share.fragments.emplace_back();
@@ -142,11 +140,8 @@ void WriteSlice::PlanParity() {
 Task<> WriteSlice::ReserveStaging() {
   using Role = StagingLimiter::Role;
   std::vector<StagingLimiter::AccountId> accounts;
-  for (const PendingShare& share : shares) {
-    // A slice that held a charge during this wait could block its own predecessor.
-    co_await share.order->WaitForPredecessors(share.stripe_index);
-    accounts.emplace_back(share.home, Role::kHome);
-  }
+  accounts.reserve(shares.size() + groups.size() + 1);
+  for (const PendingShare& share : shares) accounts.emplace_back(share.home, Role::kHome);
   for (const PendingGroup& group : groups) accounts.emplace_back(group.holder, Role::kHolder);
   // Stands for holders that are chosen later.
   if (groups.empty()) accounts.emplace_back(kNoServer, Role::kHolder);

@@ -49,10 +49,8 @@ struct PendingShare {
   void AcceptGrant(const VersionGrant& new_grant);
 
   ServerId home = 0;
-  std::uint32_t stripe_index = 0;
   std::uint64_t size = 0;
   std::vector<PendingFragment> fragments;
-  WriteOrder::Entry* order = nullptr;
   std::optional<VersionGrant> grant;
   // Set if the share's flow is the whole write, without parity, and so carries its size mark.
   std::optional<std::uint64_t> mark_end;
@@ -71,7 +69,7 @@ struct WriteSlice {
         became_durable(call.loop()) {}
 
   // Takes the next fragments of `source`.
-  void AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order, std::size_t max_chunk_count);
+  void AddShare(Share<WriteExtent>& source, std::size_t max_chunk_count);
   // Call it after the last AddShare: groups and fragments point to each other.
   void PlanParity();
   // Waits until the limits allow a copy of the slice, and allocates it. Call it after PlanParity.

@@ -9,16 +9,16 @@ namespace {
 
 class WriteOrderTest : public testing::Test {
  protected:
-  // A write of 100 bytes, half for each of two stripes.
+  // A write of 100 bytes.
   struct Write {
     Write(WriteOrderTest& test, FileId file, std::uint64_t offset)
-        : extents{{offset, test.data_}}, entry(test.order_, file, extents, {50, 50}) {}
+        : extents{{offset, test.data_}}, entry(test.order_, file, extents) {}
     std::vector<WriteExtent> extents;
     WriteOrder::Entry entry;
   };
 
-  Task<> StartWaiting(Write& write, std::uint32_t stripe_index) {
-    Task<> task = write.entry.WaitForPredecessors(stripe_index);
+  Task<> StartWaiting(Write& write) {
+    Task<> task = write.entry.WaitForPredecessors();
     task.Start();
     return task;
   }
@@ -34,7 +34,7 @@ TEST_F(WriteOrderTest, DisjointWritesAndOtherFilesDoNotWait) {
   Write adjacent(*this, 1, 100);
   Write other_file(*this, 2, 0);
   for (Write* write : {&first, &adjacent, &other_file}) {
-    EXPECT_TRUE(StartWaiting(*write, 0).is_done());
+    EXPECT_TRUE(StartWaiting(*write).is_done());
   }
 }
 
@@ -42,28 +42,16 @@ TEST_F(WriteOrderTest, DisjointWritesAndOtherFilesDoNotWait) {
 TEST_F(WriteOrderTest, HalfAMillionDisjointWritesDoNotWait) {
   std::list<Write> writes;
   for (std::uint64_t index = 0; index < 500'000; ++index) {
-    ASSERT_TRUE(StartWaiting(writes.emplace_back(*this, 1, index * 100), 0).is_done());
+    ASSERT_TRUE(StartWaiting(writes.emplace_back(*this, 1, index * 100)).is_done());
   }
-  EXPECT_FALSE(StartWaiting(writes.emplace_back(*this, 1, 50), 0).is_done());
-}
-
-TEST_F(WriteOrderTest, OverlappingWriteWaitsOnlyForTheSameHome) {
-  Write first(*this, 1, 0);
-  Write second(*this, 1, 99);
-  const Task<> stripe_0 = StartWaiting(second, 0);
-  const Task<> stripe_1 = StartWaiting(second, 1);
-  first.entry.AddVersionedBytes(0, 50);
-  first.entry.AddVersionedBytes(1, 49);
-  simulator_.RunFor(1s);
-  EXPECT_TRUE(stripe_0.is_done());
-  EXPECT_FALSE(stripe_1.is_done());
+  EXPECT_FALSE(StartWaiting(writes.emplace_back(*this, 1, 50)).is_done());
 }
 
 TEST_F(WriteOrderTest, EndOfAPredecessorExposesTheOneBeforeIt) {
   auto first = std::make_unique<Write>(*this, 1, 0);
   auto second = std::make_unique<Write>(*this, 1, 0);
   Write third(*this, 1, 0);
-  const Task<> waiting = StartWaiting(third, 0);
+  const Task<> waiting = StartWaiting(third);
   second.reset();
   simulator_.RunFor(1s);
   EXPECT_FALSE(waiting.is_done());
@@ -72,16 +60,12 @@ TEST_F(WriteOrderTest, EndOfAPredecessorExposesTheOneBeforeIt) {
   EXPECT_TRUE(waiting.is_done());
 }
 
-TEST_F(WriteOrderTest, AWriteRepeatsExactlyTheAppendedBytesThatNoLaterWriteHasReplaced) {
+TEST_F(WriteOrderTest, AWriteRepeatsExactlyTheAppendedBytesDespiteALaterWrite) {
   constexpr FileId kFile = 7;
   const ByteVector data(100);
   const std::vector<WriteExtent> extents = {{100, data}};
-  const WriteOrder::Entry entry(order_, kFile, extents, {100});
-  for (const std::uint64_t offset : {0, 130, 135, 300}) {
-    const std::vector<WriteExtent> later_extents = {{offset, ByteView(data).first(10)}};
-    WriteOrder::Entry later_entry(order_, kFile, later_extents, {10});
-    later_entry.MarkSucceeded();
-  }
+  const WriteOrder::Entry entry(order_, kFile, extents);
+  const WriteOrder::Entry later_entry(order_, kFile, extents);
   order_.RecordAppends(kFile, {.entries = {{.append = {.extent = {110, 200}}}}});
 
   std::vector<Extent> parts;
@@ -89,7 +73,7 @@ TEST_F(WriteOrderTest, AWriteRepeatsExactlyTheAppendedBytesThatNoLaterWriteHasRe
     EXPECT_EQ(part.data.data(), &data[part.offset - 100]);
     parts.push_back({part.offset, part.data.size()});
   }
-  EXPECT_EQ(parts, (std::vector<Extent>{{110, 20}, {145, 55}}));
+  EXPECT_EQ(parts, (std::vector<Extent>{{110, 90}}));
 }
 
 }  // namespace
