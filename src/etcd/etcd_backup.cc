@@ -81,15 +81,38 @@ Status SaveSnapshot(const EtcdMember& member, const std::string& path) {
   return SyncParentDirectory(path);
 }
 
-// Removes the snapshots before the last `keep_count`, and those that were never completed.
-Status RemoveOldSnapshots(const std::string& output_directory, std::size_t keep_count) {
+// Latest first. It includes those that were never completed.
+using SnapshotPaths = std::set<fs::path, std::greater<>>;
+
+Result<SnapshotPaths> ListSnapshots(const std::string& output_directory) {
   std::error_code error;
-  std::set<fs::path, std::greater<>> paths;
+  SnapshotPaths paths;
   const std::regex name_pattern(std::string(kNamePrefix) + R"(\d{8}T\d{6}Z\.db(\.part)?)");
   for (const fs::directory_entry& entry : fs::directory_iterator(output_directory, error)) {
     if (std::regex_match(entry.path().filename().string(), name_pattern))
       paths.insert(entry.path());
   }
+  if (error) return MakeSystemError("cannot list " + output_directory, error.value());
+  return paths;
+}
+
+// The time in the name exceeds those of all present names, so that the names sort in the order of
+// their creation even if the clock has stepped back.
+Result<std::string> ChooseSnapshotPath(const std::string& output_directory) {
+  SF_ASSIGN_OR_RETURN(const SnapshotPaths paths, ListSnapshots(output_directory));
+  std::time_t time = std::time(nullptr);
+  for (const fs::path& path : paths) {
+    std::tm fields{};
+    if (::strptime(path.filename().c_str() + kNamePrefix.size(), "%Y%m%dT%H%M%S", &fields))
+      time = std::max(time, ::timegm(&fields) + 1);
+  }
+  return fmt::format("{}/{}{:%Y%m%dT%H%M%SZ}.db", output_directory, kNamePrefix, fmt::gmtime(time));
+}
+
+// Removes the snapshots before the last `keep_count`, and those that were never completed.
+Status RemoveOldSnapshots(const std::string& output_directory, std::size_t keep_count) {
+  SF_ASSIGN_OR_RETURN(const SnapshotPaths paths, ListSnapshots(output_directory));
+  std::error_code error;
   for (const fs::path& path : paths) {
     if (path.extension() == ".db" && keep_count > 0) {
       --keep_count;
@@ -106,8 +129,7 @@ Status BackUpEtcdMember(const EtcdMember& member, const std::string& output_dire
                         std::size_t keep_count, const KeyRange& server_keys) {
   SF_RETURN_IF_ERROR(EnsureDirectory(output_directory, 0700));
   SF_RETURN_IF_ERROR(CheckFreeSpace(member, output_directory));
-  const std::string path = fmt::format("{}/{}{:%Y%m%dT%H%M%SZ}.db", output_directory, kNamePrefix,
-                                       fmt::gmtime(std::time(nullptr)));
+  SF_ASSIGN_OR_RETURN(const std::string path, ChooseSnapshotPath(output_directory));
   SF_RETURN_IF_ERROR(CheckMemberIsCurrent(member, server_keys));
   SF_RETURN_IF_ERROR(SaveSnapshot(member, path));
   return RemoveOldSnapshots(output_directory, keep_count);

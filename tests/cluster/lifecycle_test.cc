@@ -369,6 +369,18 @@ TEST(LifecycleTest, BackupSavesAValidSnapshotAndKeepsOnlyTheLatestOnes) {
                                "--data-dir", cluster.GetScratchPath("restored")})));
 }
 
+TEST(LifecycleTest, ABackupSortsAfterThoseFromAFastClock) {
+  const TestCluster cluster({"--servers", "1"});
+  const std::string directory = cluster.GetDataDirectory(Etcd(0)) + "-backups";
+  const std::string old_path = directory + "/stripeflow-etcd-22001231T235959Z.db";
+  std::filesystem::create_directory(directory);
+  ASSERT_TRUE(IsOk(RunCommand({"touch", old_path})));
+  ASSERT_TRUE(IsOk(cluster.Run(
+      {"etcd", "backup", "--keep", "1", "--config", cluster.directory().GetConfigPath(Etcd(0))})));
+  EXPECT_TRUE(std::filesystem::exists(directory + "/stripeflow-etcd-22010101T000000Z.db"));
+  EXPECT_FALSE(std::filesystem::exists(old_path));
+}
+
 TEST(LifecycleTest, ReclaimFreesOnlyTheFilesThatARestoreRemoved) {
   const TestCluster cluster({"--servers", "2"});
   const auto get_used_size = [&] {
