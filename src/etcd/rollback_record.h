@@ -19,7 +19,7 @@ inline constexpr const char* kNoServerMessage =
 
 // The metadata services write it, and a starting etcd member reads it.
 struct RollbackRecord {
-  // The Unix time in microseconds at which the last restore was accepted.
+  // Of the last accepted restore. See meta/restore/generation.h.
   std::uint64_t generation = 0;
   // Why etcd counts as rolled back. Empty if it does not.
   std::string description;

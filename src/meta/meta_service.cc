@@ -142,8 +142,10 @@ class RunningService final : public MetaService {
                                          std::bind_front(&DirectoryTree::ReleaseOrphan, &tree_));
     RouteOperation<DeleteUnknownFileRequest>(
         "delete_unknown_file", std::bind_front(&DirectoryTree::DeleteUnknownFile, &tree_));
-    RouteOperation<SetAttributesRequest>("set_attributes",
-                                         std::bind_front(&FileAttributes::Set, &attributes_));
+    RouteOperation<SetAttributesRequest>(
+        "set_attributes", [this](Operation& operation, const SetAttributesRequest& request) {
+          return attributes_.Set(operation, request, guard_.generation());
+        });
     RouteOperation<AppendStateRequest>("get_append_state", GetAppendState);
     RouteOperation<RecordAppendVersionsRequest>(
         "record_append_versions", std::bind_front(RecordAppendVersions, std::ref(space_)));

@@ -122,6 +122,40 @@ class RestoreTest : public testing::Test {
   MemoryDatabase backup_;
 };
 
+TEST_F(RestoreTest, FileIdsAndGenerationsRiseAlthoughTheClockStepsBack) {
+  const auto set_clock_offset = [&](Duration offset) {
+    for (const auto& meta : scenario_->metas()) meta->SetClockOffset(offset);
+  };
+  Start();
+  const MemoryDatabase first_backup = backup_;
+  FileId last_id = 0;
+  for (const int year_count : {2, 1, 0}) {
+    set_clock_offset(std::chrono::years(year_count));
+    backup_ = first_backup;
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    TrackedFile& file = scenario_->CreateFile(fmt::format("/file-{}", year_count));
+    ASSERT_GT(file.handle.id, std::exchange(last_id, file.handle.id));
+    scenario_->Write(file, kWholeFile);
+    ExpectIntact(file);
+  }
+  ExpectIntact(*file_);
+}
+
+TEST_F(RestoreTest, NewFilesAreAboveAWatermarkFromATimeWithAFastClock) {
+  Start();
+  for (const auto& meta : scenario_->metas()) meta->SetClockOffset(std::chrono::years(1));
+  RestartServer(0);  // The services reserve new ids after a change of the membership.
+  DeleteManyFiles();
+  ASSERT_GT(GetWatermark(0), file_->handle.id);
+  for (const auto& meta : scenario_->metas()) meta->SetClockOffset(0s);
+  Restore();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  TrackedFile& file = scenario_->CreateFile("/new");
+  scenario_->Write(file, kWholeFile);
+  ExpectIntact(file);
+}
+
 TEST_F(RestoreTest, AnActingOwnerReusesNoIncarnation) {
   Start();
   for (int count = 0; count < 2; ++count) RestartServer(1);

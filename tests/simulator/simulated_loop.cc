@@ -19,7 +19,7 @@ void SimulatedLoop::Resume() {
 
 std::int64_t SimulatedLoop::GetUnixTimeNs() const {
   constexpr Duration kUnixTimeAtBoot = 1'800'000'000s;
-  return (Now().time_since_epoch() + kUnixTimeAtBoot).count();
+  return (Now().time_since_epoch() + kUnixTimeAtBoot + clock_offset_).count();
 }
 
 void SimulatedLoop::Defer(Callback callback) {

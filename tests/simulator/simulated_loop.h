@@ -24,6 +24,8 @@ class SimulatedLoop final : public EventLoop {
   // Each turn of a few callbacks starts after a random delay of at most `delay`. A large value
   // models a starved CPU.
   void SetSchedulingDelay(Duration delay) { scheduling_delay_ = delay; }
+  // Shifts GetUnixTimeNs, but not the monotonic clock.
+  void SetClockOffset(Duration offset) { clock_offset_ = offset; }
 
   TimePoint Now() const override { return scheduler_.Now(); }
   std::int64_t GetUnixTimeNs() const override;
@@ -49,6 +51,7 @@ class SimulatedLoop final : public EventLoop {
   Scheduler& scheduler_;
   const std::string name_;
   Duration scheduling_delay_ = kDefaultSchedulingDelay;
+  Duration clock_offset_{};
   bool is_paused_ = false;
   Scheduler::EventId turn_event_ = 0;
   TimerId last_timer_id_ = 0;

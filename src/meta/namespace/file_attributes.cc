@@ -56,25 +56,18 @@ Result<Truncate> MakeTruncate(const Layout& layout, const TruncateRequest& reque
 }  // namespace
 
 Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
-                                           const SetAttributesRequest& request) {
+                                           const SetAttributesRequest& request,
+                                           std::uint64_t generation) {
   records_.Speculate(operation, {kFiles.GetKey(request.file)});
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
   SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
   const std::int64_t now_ns = clock_.GetUnixTimeNs();
   const bool sets_permissions = request.mode || request.uid || request.gid;
-  if (sets_permissions && file.permission_version < request.expected_permission_version) {
-    SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
-    file.permission_version =
-        std::max(file.permission_version, GetMinPermissionVersion(restore.value.generation));
-  }
+  file.permission_version = std::max(file.permission_version, GetMinPermissionVersion(generation));
   if (sets_permissions && file.permission_version != request.expected_permission_version) {
     co_return MakeError(kPreconditionError, "the mode or owner of file={} has changed", file.id);
   }
-  // The clock orders it after the changes that a mount has seen and a restored etcd lacks.
-  if (sets_permissions) {
-    file.permission_version =
-        std::max(file.permission_version + 1, static_cast<std::uint64_t>(now_ns));
-  }
+  if (sets_permissions) ++file.permission_version;
   if (request.caller) SF_CO_RETURN_IF_ERROR(CheckUpdate(*request.caller, file, request));
   if (request.striping) {
     if (file.type != FileType::kDirectory) {

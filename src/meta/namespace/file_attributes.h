@@ -11,7 +11,8 @@ class FileAttributes {
   FileAttributes(const Clock& clock, EventLog& events, RecordingStore& records)
       : clock_(clock), events_(events), records_(records) {}
 
-  Task<Result<FileInfo>> Set(Operation& operation, const SetAttributesRequest& request);
+  Task<Result<FileInfo>> Set(Operation& operation, const SetAttributesRequest& request,
+                             std::uint64_t generation);
   Task<Result<TruncateReply>> CommitTruncate(Operation& operation, const TruncateRequest& request);
 
  private:

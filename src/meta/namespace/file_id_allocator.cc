@@ -23,9 +23,7 @@ Task<Result<FileId>> FileIdAllocator::Allocate(Revision view_revision) {
 
 Task<Result<FileId>> FileIdAllocator::ReserveBlock(Operation& operation) {
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FileId>(kNextFileIdKey));
-  // The clock only matters after etcd was restored from a backup, when the counter is too low.
-  const auto time_us = static_cast<FileId>(runner_.loop().GetUnixTimeNs() / 1000);
-  const FileId first_id = std::max({stored.value, time_us, kRootDirectoryId + 1});
+  const FileId first_id = std::max(stored.value, kRootDirectoryId + 1);
   operation.Write(kNextFileIdKey, first_id + kBlockIdCount);
   co_return first_id;
 }

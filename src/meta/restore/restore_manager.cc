@@ -6,6 +6,7 @@
 #include <set>
 
 #include "meta/events/event_compactor.h"
+#include "meta/restore/generation.h"
 #include "meta/restore/membership_snapshot.h"
 #include "meta/restore/skipped_files.h"
 #include "protocol/placement.h"
@@ -13,9 +14,8 @@
 namespace stripeflow::meta {
 namespace {
 
-// The reports lag etcd by a few seconds. These exceed what it can have issued in that time.
+// The reports lag etcd by a few seconds. This exceeds what it can have issued in that time.
 constexpr Incarnation kIncarnationGap = 1024;
-constexpr Revision kRevisionGap = 4096;
 // Each server takes up to seven operations.
 constexpr std::size_t kBatchServerCount = kMaxTransactionOperationCount / 8;
 
@@ -133,12 +133,12 @@ void WriteEntry(Operation& operation, SnapshotEntry entry,
   write_or_delete(kSkippedFiles, has_skipped_files, has_skipped_files ? *skipped : SkippedFiles());
 }
 
-// The files that the backup lacks have ids below the clock, which ids follow. etcd's floor is no
-// lower bound, since it may have risen between the rollback and its acceptance.
-Task<Status> RetainUnknownFiles(Operation& operation, RestoreRecord& restore, const Clock& clock) {
+// The files that the backup lacks have ids below the generation. etcd's floor is no lower bound,
+// since it may have risen between the rollback and its acceptance.
+Task<Status> RetainUnknownFiles(Operation& operation, RestoreRecord& restore) {
   SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
   FileIdRange& range = restore.retained_ids;
-  range = {0, std::max(next_id.value, static_cast<FileId>(clock.GetUnixTimeNs() / 1000))};
+  range = {0, std::max(next_id.value, restore.generation)};
   operation.Write(kNextFileIdKey, range.end);
   co_return Status();
 }
@@ -146,6 +146,8 @@ Task<Status> RetainUnknownFiles(Operation& operation, RestoreRecord& restore, co
 Task<Result<EmptyReply>> StoreReport(Operation& operation, const ReportMembershipRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   if (!restore.value.is_pending || restore.value.rewritten_count != 0) co_return EmptyReply();
+  SF_CO_RETURN_IF_ERROR(
+      co_await RaiseGenerationAbove(operation, restore.value.generation, request.witness));
   const auto snapshot = DecodeValue<MembershipSnapshot>({.value = request.snapshot});
   const bool has_snapshot = snapshot.ok() && snapshot->format_version <= kFormatVersion &&
                             snapshot->cluster_id == request.cluster_id;
@@ -225,10 +227,6 @@ Task<Result<EmptyReply>> RestoreManager::AddReport(ReportMembershipRequest reque
   const KeyRange key{kRestoreReports.GetKey(request.server, request.disk_id)};
   SF_CO_ASSIGN_OR_RETURN(const RangeResult report, co_await ReadRange(runner_.store(), key));
   if (!ParseReports(report).empty() || !guard_.is_restore_pending()) co_return EmptyReply();
-  const Revision revision =
-      std::min(std::max(request.witness.lease_revision, request.witness.event_revision),
-               std::numeric_limits<Revision>::max() - kRevisionGap);
-  SF_CO_RETURN_IF_ERROR(co_await guard_.RaiseRevision(revision + kRevisionGap));
   auto update = runner_.Run<EmptyReply>(
       [&](Operation& operation) { return StoreReport(operation, request); });
   co_return co_await update;
@@ -274,7 +272,7 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
     snapshot = MergeSnapshots(backup, std::move(snapshot));
     awaited_servers = FindAwaitedServers(snapshot, reporters, views_.settings().redundancy);
     if (!awaited_servers.empty()) co_return awaited_servers;
-    SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore, runner_.loop()));
+    SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore));
     SF_CO_RETURN_IF_ERROR(co_await FindRestoredFiles(operation, snapshot));
     for (SnapshotEntry& entry : snapshot.entries) {
       // Without a reported snapshot, the repair of the replacement may have ended long ago.

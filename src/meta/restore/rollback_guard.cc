@@ -7,6 +7,7 @@
 
 #include "etcd/rollback_record.h"
 #include "meta/namespace/file_id_floor.h"
+#include "meta/restore/generation.h"
 #include "meta/restore/revision_mapper.h"
 
 namespace stripeflow::meta {
@@ -106,6 +107,11 @@ Task<Status> RollbackGuard::CheckWitness(SnapshotStore& snapshot, ServerId serve
   const std::string writer_key = kWriters.GetKey(change.writer_id);
   keys.push_back({writer_key});
   SF_CO_RETURN_IF_ERROR(co_await snapshot.Prefetch(std::move(keys)));
+  SF_CO_ASSIGN_OR_RETURN(const auto restore,
+                         co_await ReadValue<RestoreRecord>(snapshot, kRestoreKey));
+  // The server's report raises the generation.
+  if (restore.value.is_pending && std::max(witness.generation, change.generation) > generation_)
+    co_return MakePendingRestoreError();
   SF_CO_ASSIGN_OR_RETURN(const auto writer, co_await ReadValue<Marker>(snapshot, writer_key));
   if (change.generation >= generation_ && writer.revision < change.revision) {
     NoteRollback(fmt::format("it lacks the change at revision={}, but server={} has seen it",
@@ -144,24 +150,21 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore(bool keeps_staged_replacem
     if (keeps_staged_replacements && (is_rolled_back() || !stored.value.description.empty())) {
       co_return MakeRollbackError();
     }
-    // The clock orders it after the generations that the backup lacks.
+    SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
+    // The reports raise it above the generations that the backup lacks. The clock is a further
+    // bound,
+    // because the ids and permission versions of release 0.4.0 followed it.
     const std::int64_t now_ns = loop_.GetUnixTimeNs();
-    const std::uint64_t generation = std::max(static_cast<std::uint64_t>(now_ns / 1000),
-                                              std::max(stored.value.generation, generation_) + 1);
+    const std::uint64_t base = std::max({static_cast<std::uint64_t>(now_ns / 1000), next_id.value,
+                                         stored.value.generation, generation_});
+    const std::uint64_t generation = ChooseGeneration(base, loop_.GenerateRandom());
     // Staged replacements discard no history, so an etcd member that is down has not diverged.
     const std::int64_t rollback_time_ns =
         keeps_staged_replacements ? stored.value.unix_time_ns : now_ns;
-    operation.Write(kRollbackKey, RollbackRecord{generation, "", rollback_time_ns});
-    // etcd commits less than one transaction in a microsecond, so this exceeds the lost revisions.
-    operation.Write(kRevisionFloors.GetKey(generation), Marker());
-    SF_CO_ASSIGN_OR_RETURN(const auto earlier, co_await operation.Read<RestoreRecord>(kRestoreKey));
-    operation.Write(kRestoreKey, RestoreRecord{.generation = generation,
-                                               .is_pending = true,
-                                               .retained_ids = earlier.value.retained_ids});
+    SF_CO_RETURN_IF_ERROR(co_await WriteGeneration(operation, generation, rollback_time_ns));
     operation.transaction().deletions.push_back(kRestoreReports.GetRange());
     if (!keeps_staged_replacements)
       operation.transaction().deletions.push_back(kStagedReplacements.GetRange());
-    operation.Write(kMembershipKey, Marker());
     co_return EmptyReply();
   });
   co_return co_await accept;
@@ -259,7 +262,7 @@ Task<Status> RollbackGuard::RaiseRevision(Revision target_revision) {
       .puts = {{kMembershipKey, EncodeValue(Marker())}, {kLastEventKey, EncodeValue(Marker())}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(write));
   if (result.revision > target_revision) co_return Status();
-  // The floor of AcceptRestore is too low if the clock was set back.
+  // No report to the restore has shown the history of `target_revision`.
   write.puts.push_back({kRevisionFloors.GetKey(target_revision + 1), EncodeValue(Marker())});
   co_return (co_await store_.Execute(write)).status();
 }

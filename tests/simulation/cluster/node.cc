@@ -8,6 +8,7 @@ void Node::Start() {
   if (is_running()) return;
   spdlog::info("{}: start", host_);
   process_ = std::make_unique<simulator::Process>(environment_.simulator, host_);
+  process_->loop().SetClockOffset(clock_offset_);
   CreateProgram();
 }
 
@@ -36,6 +37,12 @@ void Node::SetPaused(bool is_paused) {
 
 void Node::SetSchedulingDelay(Duration delay) {
   if (is_running()) process_->loop().SetSchedulingDelay(delay);
+}
+
+void Node::SetClockOffset(Duration offset) {
+  spdlog::info("{}: clock offset of {} ms", host_, offset / 1ms);
+  clock_offset_ = offset;
+  if (is_running()) process_->loop().SetClockOffset(offset);
 }
 
 }  // namespace stripeflow::simulation

@@ -25,6 +25,8 @@ class Node {
   // These last until the program ends.
   void SetPaused(bool is_paused);
   void SetSchedulingDelay(Duration delay);
+  // Steps the wall clock of the host to `offset` from the true time. It outlasts restarts.
+  void SetClockOffset(Duration offset);
 
  protected:
   Environment& environment() const { return environment_; }
@@ -35,6 +37,7 @@ class Node {
  private:
   Environment& environment_;
   const std::string host_;
+  Duration clock_offset_{};
   std::unique_ptr<simulator::Process> process_;
 };
 
