@@ -6,6 +6,10 @@
 namespace stripeflow {
 namespace {
 
+constexpr std::uint64_t kHidesNothingFlag = kMaxFileSize + 1;
+constexpr std::uint8_t kDeletedFlag = 1;
+constexpr std::uint8_t kLossMarksFlag = 2;
+
 // Returns the boundary of `truncate` on `server` if it is later than `version`, otherwise null.
 const TruncateBoundary* FindLaterBoundary(const Truncate& truncate, ServerId server,
                                           Version version) {
@@ -16,7 +20,7 @@ const TruncateBoundary* FindLaterBoundary(const Truncate& truncate, ServerId ser
 }
 
 // Returns whether `update` was added. A later truncate to the same size or less replaces one.
-bool AddTruncate(std::vector<Truncate>& truncates, const Truncate& update) {
+bool AddHidingTruncate(std::vector<Truncate>& truncates, const Truncate& update) {
   // Sizes increase with the revision, so the first later truncate is the smallest.
   const auto later = std::ranges::lower_bound(truncates, update.revision, {}, &Truncate::revision);
   if (later != truncates.end() && later->size <= update.size) return false;
@@ -25,6 +29,20 @@ bool AddTruncate(std::vector<Truncate>& truncates, const Truncate& update) {
       std::ranges::lower_bound(truncates.begin(), end, update.size, {}, &Truncate::size);
   truncates.insert(truncates.erase(start, end), update);
   return true;
+}
+
+bool AddTruncate(std::vector<Truncate>& truncates, const Truncate& update) {
+  const bool is_latest = truncates.empty() || update.revision > truncates.back().revision;
+  if (update.hides_nothing && !is_latest) return false;
+  std::optional<Truncate> last;
+  if (!truncates.empty() && truncates.back().hides_nothing) {
+    if (!is_latest) last = std::move(truncates.back());
+    truncates.pop_back();
+  }
+  if (update.hides_nothing) last = update;
+  const bool is_added = update.hides_nothing || AddHidingTruncate(truncates, update);
+  if (last) truncates.push_back(std::move(*last));
+  return is_added;
 }
 
 // A mark that precedes any truncate also precedes the latest one. Clamped, it is at most that
@@ -55,7 +73,52 @@ bool AddDamage(std::vector<DamageMark>& marks, const DamageMark& update) {
   return true;
 }
 
+bool AddLoss(std::vector<LossMark>& marks, const LossMark& update) {
+  const auto known = std::ranges::lower_bound(marks, update.home, {}, &LossMark::home);
+  if (known == marks.end() || known->home != update.home) {
+    marks.insert(known, update);
+    return true;
+  }
+  const LossMark merged{update.home, std::max(known->max_version, update.max_version),
+                        std::min(known->min_offset, update.min_offset),
+                        std::max(known->max_offset, update.max_offset)};
+  return std::exchange(*known, merged) != merged;
+}
+
 }  // namespace
+
+void Truncate::EncodeTo(Encoder& encoder) const {
+  encoder.Write(revision);
+  encoder.Write(size | (hides_nothing ? kHidesNothingFlag : 0));
+  encoder.Write(boundaries);
+}
+
+bool Truncate::DecodeFrom(Decoder& decoder) {
+  if (!decoder.Read(revision) || !decoder.Read(size)) return false;
+  hides_nothing = (size & kHidesNothingFlag) != 0;
+  size &= ~kHidesNothingFlag;
+  return decoder.Read(boundaries);
+}
+
+void FileState::EncodeTo(Encoder& encoder) const {
+  const auto write = [&](const auto&... fields) { (encoder.Write(fields), ...); };
+  const std::uint8_t flags =
+      (is_deleted ? kDeletedFlag : 0) | (loss_marks.empty() ? 0 : kLossMarksFlag);
+  write(flags, marks, truncates, damage_marks, migration);
+  if (!loss_marks.empty()) write(loss_marks);
+}
+
+bool FileState::DecodeFrom(Decoder& decoder) {
+  const auto read = [&](auto&... fields) { return (decoder.Read(fields) && ...); };
+  std::uint8_t flags = 0;
+  if (!read(flags, marks, truncates, damage_marks, migration) ||
+      flags > (kDeletedFlag | kLossMarksFlag)) {
+    return false;
+  }
+  is_deleted = (flags & kDeletedFlag) != 0;
+  loss_marks.clear();
+  return (flags & kLossMarksFlag) == 0 || (read(loss_marks) && !loss_marks.empty());
+}
 
 bool FileState::Merge(const FileState& update) {
   if (is_deleted) return false;
@@ -72,6 +135,7 @@ bool FileState::Merge(const FileState& update) {
     if (!IsTruncated(truncates, mark)) is_changed |= AddMark(marks, mark);
   }
   for (const DamageMark& mark : update.damage_marks) is_changed |= AddDamage(damage_marks, mark);
+  for (const LossMark& mark : update.loss_marks) is_changed |= AddLoss(loss_marks, mark);
   is_changed |= migration.Merge(update.migration);
   return is_changed;
 }

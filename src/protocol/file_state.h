@@ -45,8 +45,15 @@ struct Truncate {
   Revision revision = 0;
   std::uint64_t size = 0;
   std::vector<TruncateBoundary> boundaries;  // One for each server of the server set.
+  // The earlier truncates already hide every byte past `size` that has a version below the
+  // boundaries. It is therefore kept only until the next truncate. See specs/truncate_merge.pml.
+  bool hides_nothing = false;
   bool operator==(const Truncate&) const = default;
-  SF_FIELDS(revision, size, boundaries)
+  SF_FIELDS(revision, size, boundaries, hides_nothing)
+
+  // The top bit of the size indicates `hides_nothing`, so older records decode unchanged.
+  void EncodeTo(Encoder& encoder) const;
+  bool DecodeFrom(Decoder& decoder);
 };
 
 // States that more was lost than parity covers: `server` may lack bytes and size marks below its
@@ -59,16 +66,33 @@ struct DamageMark {
   SF_FIELDS(server, version)
 };
 
+// Encloses the keys of all fragments of `home` whose recovery has ever failed. Others among them
+// are intact, and these may have been repaired or replaced since, so it only tells which ones to
+// verify.
+struct LossMark {
+  ServerId home = 0;
+  Version max_version = 0;
+  std::uint64_t min_offset = 0;
+  std::uint64_t max_offset = 0;
+  bool operator==(const LossMark&) const = default;
+  SF_FIELDS(home, max_version, min_offset, max_offset)
+};
+
 // What one server knows about a file besides its fragments and groups. Merge is commutative,
 // associative and idempotent, so every update is a small FileState, in any order.
 struct FileState {
   bool is_deleted = false;
-  std::vector<SizeMark> marks;           // Clamped by `truncates`; none dominates another.
-  std::vector<Truncate> truncates;       // By revision; sizes increase.
+  std::vector<SizeMark> marks;      // Clamped by `truncates`; none dominates another.
+  std::vector<Truncate> truncates;  // By revision; sizes increase, but for a last `hides_nothing`.
   std::vector<DamageMark> damage_marks;  // By server, at most one for each.
   MigrationState migration;
+  std::vector<LossMark> loss_marks;  // By home, at most one for each.
   bool operator==(const FileState&) const = default;
-  SF_FIELDS(is_deleted, marks, truncates, damage_marks, migration)
+  SF_FIELDS(is_deleted, marks, truncates, damage_marks, migration, loss_marks)
+
+  // Bit 1 of the byte of `is_deleted` indicates `loss_marks`, so older records decode unchanged.
+  void EncodeTo(Encoder& encoder) const;
+  bool DecodeFrom(Decoder& decoder);
 
   // Returns whether this state changed.
   bool Merge(const FileState& update);

@@ -34,7 +34,7 @@ struct RedundancyContext {
   // unfinished.
   bool has_unverified_data = false;
   std::uint64_t freed_group_count = 0;    // Those that passes have begun to free.
-  std::uint64_t damage_record_count = 0;  // The committed records that had a damage mark.
+  std::uint64_t damage_record_count = 0;  // The committed records with a damage or loss mark.
   TimePoint next_warning_time;            // Limits the log messages of RetryUntilDone.
   std::set<std::pair<FileId, FragmentKey>> revoking_fragments;
 

@@ -107,7 +107,9 @@ class ScanPageBuilder {
     }
     output.marks = state.marks;
     output.damage_marks = state.damage_marks;
-    size_ += (state.marks.size() + state.damage_marks.size()) * sizeof(SizeMark);
+    output.loss_marks = state.loss_marks;
+    size_ += (state.marks.size() + state.damage_marks.size()) * sizeof(SizeMark) +
+             state.loss_marks.size() * sizeof(LossMark);
     return true;
   }
 

@@ -2,6 +2,7 @@
 
 #include "redundancy/reconciler/fragment_window.h"
 #include "redundancy/reconciler/winner_sweep.h"
+#include "redundancy/store_access.h"
 
 namespace stripeflow {
 namespace {
@@ -19,6 +20,22 @@ bool IsOverwritten(const RangeSnapshot& snapshot, ServerId home, Extent range,
     offset = end;
   }
   return true;
+}
+
+template <typename Prefix>
+void CachePrefix(std::map<FileId, Prefix>& cache, FileId file, const Prefix& prefix) {
+  if (cache.size() >= kMaxPrefixCount) cache.erase(cache.begin());
+  cache[file] = prefix;
+}
+
+// The shards with a loss mark, or a damage mark that covers bytes.
+std::set<ServerId> ListMarkedShards(const FileState& state) {
+  std::set<ServerId> shards;
+  for (const DamageMark& mark : state.damage_marks) {
+    if (state.GetDamageEnd(mark.server) != 0) shards.insert(mark.server);
+  }
+  for (const LossMark& mark : state.loss_marks) shards.insert(mark.home);
+  return shards;
 }
 
 }  // namespace
@@ -61,10 +78,7 @@ Task<Result<FileIdPage>> DamageLister::ListMarkedFiles(FileId start) {
   if (files.size() == limit) page.next = files.back().file + 1;
   FileId unmarked_end = page.next.value_or(kMaxFileId);
   for (const FileListing& listing : files) {
-    const auto covers_bytes = [&](const DamageMark& mark) {
-      return listing.state.GetDamageEnd(mark.server) != 0;
-    };
-    if (std::ranges::none_of(listing.state.damage_marks, covers_bytes)) continue;
+    if (ListMarkedShards(listing.state).empty()) continue;
     unmarked_end = std::min(unmarked_end, listing.file);
     SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasEffectiveMark(listing));
     if (is_damaged) page.files.push_back(listing.file);
@@ -79,13 +93,10 @@ Task<Result<bool>> DamageLister::HasEffectiveMark(const FileListing& listing) {
   SF_CO_ASSIGN_OR_RETURN(const bool is_damaged,
                          co_await IsOwnMarkEffective(listing.file, listing.state));
   if (is_damaged) co_return true;
-  for (const DamageMark& mark : listing.state.damage_marks) {
-    if (!context_.peers.view().IsActing(mark.server) ||
-        listing.state.GetDamageEnd(mark.server) == 0)
-      continue;
+  for (const ServerId shard : ListMarkedShards(listing.state)) {
+    if (!context_.peers.view().IsActing(shard)) continue;
     const ListDamagedRequest request{.start = listing.file, .is_single_file = true};
-    const Result<FileIdPage> page =
-        co_await context_.peers.Call(mark.server, request, kIndexCallTimeout);
+    const Result<FileIdPage> page = co_await context_.peers.Call(shard, request, kIndexCallTimeout);
     if (!page.ok()) co_return Status(kRetryError, page.status().message());
     if (!page->files.empty()) co_return true;
   }
@@ -93,6 +104,12 @@ Task<Result<bool>> DamageLister::HasEffectiveMark(const FileListing& listing) {
 }
 
 Task<Result<bool>> DamageLister::IsOwnMarkEffective(FileId file, const FileState& state) {
+  SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await IsOwnDamageMarkEffective(file, state));
+  if (is_damaged) co_return true;
+  co_return co_await IsOwnLossMarkEffective(file, state);
+}
+
+Task<Result<bool>> DamageLister::IsOwnDamageMarkEffective(FileId file, const FileState& state) {
   const ServerId home = context_.server_id();
   if (state.IsSizeDamaged(home)) co_return true;
   OverwrittenPrefix prefix{state.GetDamageVersion(home)};
@@ -108,11 +125,50 @@ Task<Result<bool>> DamageLister::IsOwnMarkEffective(FileId file, const FileState
                            co_await context_.store.FindFragments(file, home, std::move(ranges)));
     if (!IsOverwritten(snapshot, home, range, prefix.damage_version)) co_return true;
     prefix.end = range.end();
-    if (overwritten_prefixes_.size() >= kMaxPrefixCount)
-      overwritten_prefixes_.erase(overwritten_prefixes_.begin());
-    overwritten_prefixes_[file] = prefix;
+    CachePrefix(overwritten_prefixes_, file, prefix);
   }
   co_return false;
+}
+
+Task<Result<bool>> DamageLister::IsOwnLossMarkEffective(FileId file, const FileState& state) {
+  const auto mark = std::ranges::find(state.loss_marks, context_.server_id(), &LossMark::home);
+  if (mark == state.loss_marks.end()) co_return false;
+  SF_CO_ASSIGN_OR_RETURN(const bool has_known_loss, co_await HasLostLiveFragment(file));
+  if (has_known_loss) co_return true;
+  VerifiedPrefix prefix{*mark, {mark->home, mark->min_offset}};
+  const auto cached = verified_prefixes_.find(file);
+  if (cached != verified_prefixes_.end() && cached->second.mark == *mark) prefix = cached->second;
+  const std::size_t limit = context_.options.page_size;
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const auto fragments,
+                           co_await context_.store.ListFragments(file, prefix.next_key, limit));
+    for (const StoredFragment& stored : fragments) {
+      const FragmentKey key = stored.entry.fragment.GetKey();
+      if (key.home != mark->home || key.offset > mark->max_offset) co_return false;
+      if (key.version <= mark->max_version) {
+        SF_CO_ASSIGN_OR_RETURN(const bool is_lost, co_await IsLiveAndUnreadable(file, key));
+        if (is_lost) co_return true;
+      }
+      prefix.next_key = GetNextKey(key);
+      CachePrefix(verified_prefixes_, file, prefix);
+    }
+    if (fragments.size() < limit) co_return false;
+  }
+}
+
+Task<Result<bool>> DamageLister::IsLiveAndUnreadable(FileId file, FragmentKey key) {
+  const Result<bool> is_live = co_await IsFragmentLive(context_.store, file, key);
+  if (is_live.ok() ? !*is_live : is_live.status().code() == ESTALE) co_return false;
+  SF_CO_RETURN_IF_ERROR(is_live);
+  const Result<SharedBytes> data =
+      co_await recovery_.ReadOrRecover(file, key, IoPriority::kForeground);
+  const int code = data.status().code();
+  if (data.ok() || code == ENOENT || code == ESTALE) co_return false;
+  if (code == EIO) co_return true;
+  // A recovery waits for absent disks. Until they return, nothing disproves the recorded loss.
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
+  if (context_.peers.view().HasAbsentDisk(*layout)) co_return true;
+  co_return data.status();
 }
 
 Task<Result<bool>> DamageLister::HasLostLiveFragment(FileId file) {

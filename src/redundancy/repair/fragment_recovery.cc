@@ -5,6 +5,7 @@
 #include "base/scope_exit.h"
 #include "redundancy/reconciler/fragment_window.h"
 #include "redundancy/reconciler/member_fetch.h"
+#include "redundancy/repair/loss_marker.h"
 #include "redundancy/store_access.h"
 
 namespace stripeflow {
@@ -85,6 +86,10 @@ Task<Status> FragmentRecovery::ClassifyFailure(FileId file, const FragmentEntry&
   if (!is_live) {
     co_return MakeError(ENOENT, "the fragment at local_offset={} is overwritten or truncated",
                         key.offset);
+  }
+  const Status marking = co_await MarkLostFragment(context_, file, key);
+  if (!marking.ok()) {
+    spdlog::warn("cannot store the loss mark of file={}: {}", file, marking.message());
   }
   co_return MakeError(EIO, "local_offset={} is lost and cannot be reconstructed: {}", key.offset,
                       error.message());

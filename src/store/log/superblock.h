@@ -7,7 +7,7 @@
 namespace stripeflow {
 
 // Covers the superblock, the log and the index.
-inline constexpr std::uint32_t kDiskFormatVersion = 4;
+inline constexpr std::uint32_t kDiskFormatVersion = 5;
 // Later versions only add keys and optional fields, so they read version 1 as it is.
 inline constexpr std::uint32_t kMinDiskFormatVersion = 1;
 // The first blocks of the disk each hold a copy. They are written alternately.

@@ -43,6 +43,25 @@ TEST(FileStateTest, AnyMergeOrderGivesTheSequentialSizeAndVisibility) {
   }
 }
 
+TEST(FileStateTest, AnyMergeOrderKeepsOnlyTheLastTruncateThatHidesNothing) {
+  std::vector<Truncate> truncates = {{1, 50},           {2, 60, {}, true}, {3, 40},
+                                     {4, 40, {}, true}, {5, 70},           {6, 70, {}, true}};
+  const std::vector<Truncate> expected = {truncates[2], truncates[4], truncates[5]};
+  do {
+    FileState state;
+    for (const Truncate& truncate : truncates) state.Merge({.truncates = {truncate}});
+    ASSERT_EQ(state.truncates, expected);
+    ASSERT_FALSE(state.Merge({.truncates = truncates}));
+  } while (std::ranges::next_permutation(truncates, {}, &Truncate::revision).found);
+}
+
+TEST(FileStateTest, LossMarksOfOneHomeMergeIntoTheirBounds) {
+  FileState state{.loss_marks = {{1, 7, 100, 100}}};
+  EXPECT_TRUE(state.Merge({.loss_marks = {{1, 5, 300, 300}, {0, 9, 0, 0}}}));
+  EXPECT_FALSE(state.Merge({.loss_marks = {{1, 6, 200, 200}}}));
+  EXPECT_EQ(state.loss_marks, (std::vector<LossMark>{{0, 9, 0, 0}, {1, 7, 100, 300}}));
+}
+
 TEST(FileStateTest, DeletionIsFinal) {
   FileState state{.marks = {{0, 1, 10}}};
   EXPECT_TRUE(state.Merge({.is_deleted = true}));

@@ -43,6 +43,11 @@ std::vector<Record> MakeCleanedSampleRecords(int format_version) {
        UpdateFile{3, {.damage_marks = {{kHome, 9}}, .migration = MigrationState(1)}},
        SetVariable{Variable::kVersionFloor, 11}, SetVariable{Variable::kStablePosition, 12},
        SetVariable{Variable::kLostFileIdLimit, 13}});
+  if (format_version >= 5) {
+    const Truncate extension = {7, 60, {{kHome, 3, 60}}, /*hides_nothing=*/true};
+    records.emplace_back(
+        UpdateFile{3, {.truncates = {extension}, .loss_marks = {{kHome, 1, 0, 5}}}});
+  }
   for (std::uint64_t index = 1; index <= 300; ++index) {
     const PutFragment put = MakeFragment(4, index, {{index * 100, 50}});
     records.emplace_back(put);
