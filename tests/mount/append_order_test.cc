@@ -1,10 +1,15 @@
+#include <linux/aio_abi.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <future>
 #include <thread>
 
+#include "base/scope_exit.h"
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -141,24 +146,65 @@ TEST_F(AppendOrderTest, AnAppendOutlastsTheLeaseOfItsMount) {
 class LargeAppendTest : public AppendOrderTest, public ::testing::WithParamInterface<IoInterface> {
  protected:
   // Returns whether the record is contiguous after a concurrent write past its end.
-  bool AppendDuringExtension(IoInterface interface, const FileDescriptor& log, int flags) {
+  bool AppendDuringExtension(const std::function<long(const std::string&)>& append_record) {
     ::prctl(PR_SET_PTRACER, ::getpid());
     const FileDescriptor other = OpenFile(GetSecondPath("log"));
     const std::string record(16 * kMiB, 'a');
-    const off_t offset = interface == IoInterface::kLibaio ? 0 : -1;
-    std::jthread appender(
-        [&] { EXPECT_EQ(WriteWith(interface, log, offset, record, flags), record.size()); });
+    std::jthread appender([&] { EXPECT_EQ(append_record(record), record.size()); });
     EXPECT_TRUE(WaitUntil([&] { return GetAttributes(other).st_size != 0; }, 2min, 1ms));
     WriteAt(other, 2 * std::ssize(record), "b");
     appender.join();
     return ReadAt(other, 0, record.size()) == record;
   }
+  bool AppendDuringExtension(IoInterface interface, const FileDescriptor& log, int flags) {
+    const off_t offset = interface == IoInterface::kSynchronous ? -1 : 0;
+    return AppendDuringExtension([&](const std::string& record) {
+      return WriteWith(interface, log, offset, record, flags);
+    });
+  }
 };
+
+// Appends `records` with RWF_APPEND and one io_submit. Returns the result of the first.
+long AppendBatch(aio_context_t context, const FileDescriptor& log,
+                 const std::vector<std::string_view>& records) {
+  std::deque<iocb> blocks;
+  std::vector<iocb*> addresses;
+  for (const std::string_view record : records) {
+    addresses.push_back(
+        &blocks.emplace_back(iocb{.aio_rw_flags = RWF_APPEND,
+                                  .aio_lio_opcode = IOCB_CMD_PWRITE,
+                                  .aio_fildes = static_cast<std::uint32_t>(log.get()),
+                                  .aio_buf = reinterpret_cast<std::uintptr_t>(record.data()),
+                                  .aio_nbytes = record.size()}));
+  }
+  const long count = std::ssize(records);
+  std::vector<io_event> events(count);
+  EXPECT_EQ(::syscall(SYS_io_submit, context, count, addresses.data()), count);
+  EXPECT_EQ(::syscall(SYS_io_getevents, context, count, count, events.data(), nullptr), count);
+  return events[0].res;
+}
 
 using UnannouncedLargeAppendTest = LargeAppendTest;
 
 TEST_F(UnannouncedLargeAppendTest, IsNotSplitWithLibaio) {
   EXPECT_TRUE(AppendDuringExtension(IoInterface::kLibaio, OpenFile(GetPath("log")), RWF_APPEND));
+}
+
+TEST_F(UnannouncedLargeAppendTest, IsNotSplitInALibaioBatchAndPrecedesNoEarlierWrite) {
+  aio_context_t context = 0;
+  ASSERT_EQ(::syscall(SYS_io_setup, 2, &context), 0);
+  const ScopeExit destroy_context([&] { ::syscall(SYS_io_destroy, context); });
+  const FileDescriptor log = OpenFile(GetPath("log"));
+  EXPECT_TRUE(AppendDuringExtension([&](const std::string& record) {
+    return AppendBatch(context, log, {record, "c"});
+  }));
+  const FileDescriptor other = OpenFile(GetSecondPath("log"));
+  const std::string record(1000, 'e');
+  for (off_t offset = 40 * kMiB; offset < off_t{50 * kMiB}; offset += kMiB) {
+    WriteAt(other, offset, "b");
+    ASSERT_EQ(AppendBatch(context, log, {"d", record}), 1);
+    ASSERT_EQ(ReadAt(other, offset, kMiB), "bd" + record);
+  }
 }
 
 TEST_F(AppendOrderTest, AWriteIsNotTheRestOfAnIoUringAppend) {
@@ -214,6 +260,24 @@ TEST_F(UntracedAppendTest, ANewCallFollowsAWriteThatAPausedMountHasMissed) {
   EXPECT_EQ(ReadAt(other, 8 * kMiB, 3), "bc");
 }
 
+// The kernel splits each call into four requests, none of which is full.
+TEST_F(UntracedAppendTest, ACallWithManyBuffersIsNotSplitByAWritePastItsEnd) {
+  std::string record(2 * kMiB, 'a');
+  const std::vector<iovec> buffers(1024, {record.data(), record.size() / 1024});
+  for (int round = 0; round < 20; ++round) {
+    const std::string name = std::to_string(round);
+    const FileDescriptor log = OpenFile(GetPath(name), O_WRONLY | O_CREAT | O_APPEND);
+    const FileDescriptor other = OpenFile(GetSecondPath(name));
+    std::jthread appender([&] {
+      EXPECT_EQ(::writev(log.get(), buffers.data(), std::ssize(buffers)), record.size());
+    });
+    ASSERT_TRUE(WaitUntil([&] { return GetAttributes(other).st_size != 0; }, 2min, 1ms));
+    WriteAt(other, 4 * kMiB, "b");
+    appender.join();
+    ASSERT_TRUE(ReadAt(other, 0, record.size()) == record);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Interfaces, LargeAppendTest,
                          ::testing::Values(IoInterface::kSynchronous, IoInterface::kLibaio,
                                            IoInterface::kIoUring));
@@ -223,13 +287,16 @@ TEST_P(LargeAppendTest, IsNotSplitByAWritePastItsEnd) {
   EXPECT_TRUE(AppendDuringExtension(GetParam(), OpenLog(), 0));
 }
 
-TEST_F(AppendOrderTest, ALargeAppendEndsWhereItsMountHasLostTheLock) {
+TEST_P(LargeAppendTest, EndsWhereItsMountHasLostTheLock) {
+  if (!IsAvailable(GetParam())) GTEST_SKIP() << "io_uring is not available";
   ::prctl(PR_SET_PTRACER, ::getpid());
-  const FileDescriptor log = OpenLog();
+  // With O_DIRECT, io_uring submits the rest of a partial write again.
+  const FileDescriptor log = OpenFile(GetPath("log"), O_WRONLY | O_CREAT | O_APPEND | O_DIRECT);
   const FileDescriptor other = OpenFile(GetSecondPath("log"), O_RDWR | O_APPEND);
   const std::string record(64 * kMiB, 'a');
-  std::future<ssize_t> append = std::async(
-      std::launch::async, [&] { return ::write(log.get(), record.data(), record.size()); });
+  const off_t offset = GetParam() == IoInterface::kSynchronous ? -1 : 0;
+  std::future<long> append =
+      std::async(std::launch::async, [&] { return WriteWith(GetParam(), log, offset, record); });
   // A failure of its first request would fail the whole call.
   EXPECT_TRUE(
       WaitUntil([&] { return GetAttributes(other).st_size > off_t{17 * kMiB}; }, 2min, 1ms));

@@ -29,6 +29,10 @@ class AppendTest : public MountFixture,
     ::prctl(PR_SET_PTRACER, ::getpid());
     ::prctl(PR_SET_DUMPABLE, HasPtraceAccess() ? 1 : 0);
     MountFixture::SetUp();
+    if (IsSkipped() || HasPtraceAccess()) return;
+    // See UntracedRingTest. The tests below use O_DIRECT.
+    if (Write(OpenFile(GetPath("probe"), O_WRONLY | O_CREAT | O_DIRECT), 0, "x") == -EIO)
+      GTEST_SKIP() << "on this kernel, the calls need ptrace access";
   }
   void TearDown() override { ::prctl(PR_SET_DUMPABLE, 1); }
   Arguments GetMountLauncher() const override {
@@ -245,18 +249,16 @@ TEST_P(AppendTest, SeekEndIsExactOnAFileThatIsOpenForWriting) {
 // libaio has no file offset.
 class FileOffsetAppendTest : public AppendTest {
  protected:
-  // Many kernels do not for io_uring: see journal/bugs/io-uring-file-offset.md. The mount does not
-  // refuse an append for that.
-  bool AdvancesFileOffset() const {
+  // The mount refuses offset -1 on the kernels that would not advance it for io_uring.
+  bool SupportsFileOffset() const {
     if (GetInterface() == IoInterface::kSynchronous) return true;
     const FileDescriptor log = OpenFile(GetPath("log"), O_WRONLY | O_CREAT | O_APPEND);
-    EXPECT_EQ(Write(log, /*offset=*/-1, "x"), 1);
-    return ::lseek(log.get(), 0, SEEK_CUR) == 1;
+    return Write(log, /*offset=*/-1, "x") != -EIO;
   }
 };
 
 TEST_P(FileOffsetAppendTest, TheOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce) {
-  const std::size_t lag_count = AdvancesFileOffset() ? 0 : 1;
+  if (!SupportsFileOffset()) GTEST_SKIP() << "GuardedRingTest covers this kernel";
   for (const int call_flags : {RWF_APPEND, 0}) {
     for (const std::size_t size : {std::size_t{3}, 3 * kMiB}) {
       const std::string name = fmt::format("{}-{}", call_flags, size);
@@ -267,18 +269,16 @@ TEST_P(FileOffsetAppendTest, TheOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce
       ASSERT_EQ(::fcntl(file.get(), F_SETFL, call_flags == 0 ? O_APPEND : 0), 0);
       for (std::size_t count = 1; count <= 2; ++count) {
         ASSERT_EQ(Append(file, text, /*offset=*/-1, call_flags), size);
-        EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 8 + (count - lag_count) * size);
+        EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 8 + count * size);
       }
       EXPECT_TRUE(ReadWholeFile(GetSecondPath(name)) == "textmore" + text + text);
     }
   }
-  if (GetInterface() == IoInterface::kIoUring)
-    ExpectKnownFailure(lag_count, /*failure=*/1, /*success=*/0);
 }
 
 TEST_P(FileOffsetAppendTest, WritesAtTheFileOffsetAdvanceIt) {
   const FileDescriptor file = OpenFile(GetPath("file"));
-  if (!AdvancesFileOffset()) GTEST_SKIP() << "DirectRingTest covers this kernel";
+  if (!SupportsFileOffset()) GTEST_SKIP() << "DirectRingTest covers this kernel";
   for (const std::string_view text : {"a", "b", "c"})
     ASSERT_EQ(Write(file, /*offset=*/-1, text), 1);
   EXPECT_EQ(ReadFile(), "abc");

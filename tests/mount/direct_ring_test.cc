@@ -1,133 +1,166 @@
 // io_uring, whose offsets many kernels do not advance.
+#include <gmock/gmock.h>
+#include <sys/epoll.h>
 #include <sys/prctl.h>
+#include <sys/uio.h>
 
 #include <filesystem>
 
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
+#include "mount/support/ring.h"
+#include "protocol/layout.h"
 
 namespace stripeflow::test {
 namespace {
 
 using std::string_view_literals::operator""sv;
+using ::testing::AnyOf;
+using ::testing::Each;
+using ::testing::ElementsAre;
 
 constexpr IoInterface kRing = IoInterface::kIoUring;
+constexpr IoInterface kSynchronous = IoInterface::kSynchronous;
+constexpr off_t kFileOffset = -1;
 
-// The parameters are the flags of the descriptor, the interface, and whether the mounts have ptrace
-// access to this process.
-class DirectRingTest : public MountFixture,
-                       public ::testing::WithParamInterface<std::tuple<int, IoInterface, bool>> {
+// The first mount cannot create a ring, so it assumes that the kernel advances no offset.
+class GuardedMountFixture : public MountFixture {
+ protected:
+  virtual bool HasPtraceAccess() const { return true; }
+
+  void SetUp() override {
+    if (!IsAvailable(kRing)) GTEST_SKIP() << "io_uring is not available";
+    if (::geteuid() != 0) GTEST_SKIP() << "fusermount3 does not work under a seccomp filter";
+    MountFixture::SetUp();
+  }
+  Arguments GetMountLauncher() const override {
+    const std::string launcher =
+        std::filesystem::read_symlink("/proc/self/exe").replace_filename("without_ring_setup");
+    if (HasPtraceAccess()) return {launcher};
+    return {"setpriv", "--bounding-set", "-sys_ptrace", launcher};
+  }
+};
+
+// The parameters are the flags of the descriptor and those of the submission entries.
+class DirectRingTest : public GuardedMountFixture,
+                       public ::testing::WithParamInterface<std::tuple<int, int>> {
  protected:
   void SetUp() override {
-    if (!IsAvailable(GetRing())) GTEST_SKIP() << "io_uring is not available";
-    ::prctl(PR_SET_PTRACER, ::getpid());
-    MountFixture::SetUp();
-    if (IsSkipped()) return;
-    ::prctl(PR_SET_DUMPABLE, HasPtraceAccess() ? 1 : 0);
-    file_ = OpenFile(GetPath("file"), O_RDWR | O_CREAT | std::get<0>(GetParam()));
+    GuardedMountFixture::SetUp();
+    if (!IsSkipped()) file_ = OpenHandle();
   }
-  void TearDown() override { ::prctl(PR_SET_DUMPABLE, 1); }
-  Arguments GetMountLauncher() const override {
-    if (HasPtraceAccess() || ::geteuid() != 0) return {};
-    return {"setpriv", "--bounding-set", "-sys_ptrace"};
+  FileDescriptor OpenHandle() const {
+    return OpenFile(GetPath("file"), O_RDWR | O_CREAT | std::get<0>(GetParam()));
   }
-  static IoInterface GetRing() { return std::get<1>(GetParam()); }
-  static bool HasPtraceAccess() { return std::get<2>(GetParam()); }
+  io_uring_sqe MakeEntry(int opcode, off_t offset, std::span<const char> buffer) const {
+    io_uring_sqe entry = MakeRingEntry(opcode, file_.get(), offset, buffer);
+    entry.flags = std::get<1>(GetParam());
+    return entry;
+  }
+  io_uring_sqe MakeRegisteredWrite(off_t offset, std::string_view text) const {
+    io_uring_sqe entry = MakeEntry(IORING_OP_WRITE, offset, text);
+    entry.fd = 0;
+    entry.flags |= IOSQE_FIXED_FILE;
+    return entry;
+  }
+  // Submits the reads with one system call, and returns their results.
+  std::vector<long> ReadBatch(Ring& ring, const std::vector<Extent>& extents) const {
+    std::vector<std::vector<char>> buffers;
+    std::vector<io_uring_sqe> entries;
+    for (const Extent extent : extents) {
+      entries.push_back(MakeEntry(IORING_OP_READ, static_cast<off_t>(extent.offset),
+                                  buffers.emplace_back(extent.size)));
+    }
+    ring.Submit(entries);
+    return ring.WaitForResults();
+  }
+  // `write_record` writes one byte at the file offset, which is 0.
+  void ExpectWritesToAdvanceOrFail(const std::function<long(std::string_view)>& write_record) {
+    std::string acknowledged;
+    for (const std::string_view record : {"a"sv, "b"sv, "c"sv}) {
+      const long result = write_record(record);
+      EXPECT_THAT(result, AnyOf(1, -EIO));
+      if (result == 1) acknowledged += record;
+    }
+    EXPECT_EQ(ReadWholeFile(GetSecondPath("file")).c_str(), acknowledged);
+  }
 
   FileDescriptor file_;
 };
 
 TEST_P(DirectRingTest, WritesAtTheFileOffsetDoNotReplaceEachOther) {
-  std::string acknowledged;
-  for (const std::string_view record : {"a"sv, "b"sv, "c"sv}) {
-    const long result = WriteWith(GetRing(), file_, /*offset=*/-1, record, 0);
-    if (result == 1) acknowledged += record;
-    EXPECT_EQ(result, acknowledged.empty() && HasPtraceAccess() ? -EIO : 1);
+  for (const bool reuses_slots : {false, true}) {
+    Ring ring;
+    file_ = OpenHandle();
+    ExpectWritesToAdvanceOrFail([&](std::string_view record) {
+      ring.Submit({MakeEntry(IORING_OP_WRITE, kFileOffset, record)});
+      if (reuses_slots) ring.ClearSlots();
+      return ring.WaitForResults()[0];
+    });
   }
-  const std::string text = ReadWholeFile(GetSecondPath("file"));
-  // A known bug: see journal/bugs/io-uring-file-offset.md.
-  if (!HasPtraceAccess()) return ExpectKnownFailure(std::ssize(text), /*failure=*/1, /*success=*/3);
-  EXPECT_EQ(text, acknowledged);
+}
+
+TEST_P(DirectRingTest, WritesToARegisteredFileDoNotReplaceEachOther) {
+  for (const bool keeps_descriptor : {true, false}) {
+    Ring ring;
+    file_ = OpenHandle();
+    ASSERT_TRUE(ring.RegisterFile(file_));
+    if (!keeps_descriptor) {
+      file_ = OpenHandle();
+      ASSERT_EQ(::lseek(file_.get(), 7, SEEK_SET), 7);
+    }
+    ExpectWritesToAdvanceOrFail([&](std::string_view record) {
+      EXPECT_EQ(ring.RunEntry(MakeRegisteredWrite(100, "index")), 5);
+      return ring.RunEntry(MakeRegisteredWrite(kFileOffset, record));
+    });
+  }
 }
 
 TEST_P(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
-  for (const std::size_t size : {std::size_t{5000}, std::size_t{kMiB}, std::size_t{kMiB + 5000}}) {
-    // Only a poll shows that an unreadable call of several requests is one of io_uring.
-    const int flags = std::get<0>(GetParam());
-    const bool is_polled = flags != O_NONBLOCK && (flags == 0 || HasKernelVersion(6, 12));
-    if (size >= kMiB && !HasPtraceAccess() && !is_polled) break;
-    const std::string text = GenerateText(size, 1);
-    WriteAt(file_, 0, text);
-    std::string buffer(size + 3000, '\0');
-    EXPECT_EQ(ReadWith(GetRing(), file_, 0, buffer), size);
-    EXPECT_TRUE(buffer.starts_with(text));
-  }
-}
-
-// A known bug: see journal/bugs/io-uring-repeats-partial-transfer.md.
-using UnpolledDirectRingTest = DirectRingTest;
-
-TEST_P(UnpolledDirectRingTest, ALargeReadPastTheEndRepeatsNoBytes) {
-  WriteAt(file_, 0, GenerateText(kMiB + 5000, 1));
-  std::string buffer(kMiB + 8000, '\0');
-  const long excess_size = ReadWith(kRing, file_, 0, buffer) - long{kMiB + 5000};
-  ExpectKnownFailure(std::min(excess_size, 1L), /*failure=*/1, /*success=*/0);
-}
-
-INSTANTIATE_TEST_SUITE_P(Descriptors, UnpolledDirectRingTest,
-                         ::testing::Values(std::tuple(O_NONBLOCK, kRing, false)));
-
-TEST_P(DirectRingTest, AShortPreadDoesNotFailTheNextOne) {
-  if (std::get<0>(GetParam()) == O_DIRECT && !HasKernelVersion(6, 12))
-    GTEST_SKIP() << "the kernel does not poll";
-  WriteAt(file_, 0, GenerateText(4096, 1));
-  std::string buffer(8192, '\0');
-  for (const std::size_t size : {8192, 4096}) {
-    EXPECT_EQ(ReadWith(IoInterface::kSynchronous, file_, 0, {buffer.data(), size}), 4096);
-  }
-}
-
-TEST_P(DirectRingTest, ACompletedEntryDoesNotHideAContinuation) {
-  if (!HasPtraceAccess()) GTEST_SKIP() << "the mount cannot read the entries";
-  WriteAt(file_, 0, GenerateText(kMiB, 1));
-  // Its first request then ends exactly where the file does.
+  // The first request of a large read then ends at exactly 1 MiB.
   const std::unique_ptr<char, void (*)(void*)> buffer(
       static_cast<char*>(std::aligned_alloc(kMiB, 2 * kMiB)), std::free);
-  EXPECT_EQ(ReadTwiceWithRing(file_, kMiB, 0, {buffer.get(), 2 * kMiB}), kMiB);
-}
-
-TEST_P(DirectRingTest, AnotherReadOfTheBatchIsNotTakenForTheContinuation) {
-  WriteAt(file_, 0, GenerateText(5000, 1));
-  EXPECT_EQ(ReadBatchWithRing(file_, {{{0, 8192}, {0, 4096}}}), (std::vector<long>{5000, 4096}));
-  if (!HasPtraceAccess()) return;
-  WriteAt(file_, 0, GenerateText(kMiB + 5000, 1));
-  EXPECT_EQ(ReadBatchWithRing(file_, {{{0, 2 * kMiB}, {8192, 8192}}}),
-            (std::vector<long>{kMiB + 5000, 8192}));
-}
-
-// A known bug: see journal/bugs/io-uring-loop-repeats-bytes.md.
-TEST_P(DirectRingTest, AReadThatEqualsTheContinuationDoesNotReplaceIt) {
-  WriteAt(file_, 0, GenerateText(4096, 1));
-  ExpectKnownFailure(ReadBatchWithRing(file_, {{{0, 8192}, {0, 4096}}})[0], /*failure=*/8192,
-                     /*success=*/4096);
-}
-
-TEST_P(DirectRingTest, ReadsUpToTheEndCanBeRepeated) {
-  WriteAt(file_, 0, GenerateText(2 * kMiB, 1));
-  std::string buffer(kMiB, '\0');
-  for (int pass = 0; pass < 2; ++pass) {
-    for (const off_t offset : {0 * kMiB, 1 * kMiB, 2 * kMiB}) {
-      EXPECT_EQ(ReadWith(GetRing(), file_, offset, buffer), offset < 2 * off_t{kMiB} ? kMiB : 0);
+  for (const long size : {5000L, long{kMiB}, long{kMiB + 5000}}) {
+    const std::string text = GenerateText(size, 1);
+    WriteAt(file_, 0, text);
+    for (const unsigned setup_flags : {0U, IORING_SETUP_SQPOLL}) {
+      Ring ring(2, setup_flags);
+      const std::span<const char> destination(buffer.get(), size + 3000);
+      // Its completed entry has the offset of the next call's last request.
+      EXPECT_EQ(ring.RunEntry(MakeEntry(IORING_OP_READ, size, destination)), 0);
+      EXPECT_EQ(ring.RunEntry(MakeEntry(IORING_OP_READ, 0, destination)), size);
+      EXPECT_TRUE(std::string_view(buffer.get(), size) == text);
     }
   }
+  // The kernel splits it after 256 buffers.
+  const std::vector<iovec> buffers(1000, {buffer.get(), 1});
+  io_uring_sqe entry = MakeEntry(IORING_OP_READV, kMiB + 4700, {});
+  entry.addr = reinterpret_cast<std::uintptr_t>(buffers.data());
+  entry.len = buffers.size();
+  EXPECT_EQ(Ring().RunEntry(entry), 300);
+}
+
+TEST_P(DirectRingTest, NoOtherReadIsTakenForAContinuation) {
+  Ring ring(4);
+  WriteAt(file_, 0, GenerateText(4096, 1));
+  // The second read's request equals the continuation of the first.
+  EXPECT_THAT(ReadBatch(ring, {{0, 8192}, {0, 4096}, {0, 8192}, {0, 4096}}), Each(4096));
+  std::string buffer(8192, '\0');
+  for (const std::size_t size : {8192, 4096})
+    EXPECT_EQ(ReadWith(kSynchronous, file_, 0, {buffer.data(), size}), 4096);
+  WriteAt(file_, 0, GenerateText(5000, 1));
+  EXPECT_THAT(ReadBatch(ring, {{0, 8192}, {0, 4096}}), ElementsAre(5000, 4096));
+  WriteAt(file_, 0, GenerateText(kMiB + 5000, 1));
+  EXPECT_THAT(ReadBatch(ring, {{0, 2 * kMiB}, {8192, 8192}}), ElementsAre(kMiB + 5000, 8192));
+  WriteAt(file_, 0, GenerateText(2 * kMiB, 1));
+  for (const std::uint64_t index : {0, 1, 2, 0, 1, 2})
+    EXPECT_THAT(ReadBatch(ring, {{index * kMiB, kMiB}}), ElementsAre(index < 2 ? kMiB : 0));
 }
 
 INSTANTIATE_TEST_SUITE_P(Descriptors, DirectRingTest,
                          ::testing::Combine(::testing::Values(0, O_DIRECT, O_NONBLOCK),
-                                            ::testing::Values(IoInterface::kIoUring,
-                                                              IoInterface::kIoUringWorker),
-                                            ::testing::Bool()));
+                                            ::testing::Values(0, int{IOSQE_ASYNC})));
 
 class PartialDirectRingTest : public DirectRingTest {
   Arguments GetClusterArguments() const override {
@@ -143,41 +176,108 @@ TEST_P(PartialDirectRingTest, TheRestOfAWriteDoesNotReplaceItsStart) {
   WriteAt(file_, 0, text);
   const ProcessName server = FindHome("file", 1);
   cluster().Pause(server);
-  EXPECT_LT(WriteWith(kRing, file_, 0, text, 0), std::ssize(text));
+  EXPECT_LT(Ring().RunEntry(MakeEntry(IORING_OP_WRITE, 0, text)), std::ssize(text));
   cluster().Resume(server);
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text);
 }
 
 INSTANTIATE_TEST_SUITE_P(Descriptors, PartialDirectRingTest,
-                         ::testing::Combine(::testing::Values(0, O_DIRECT),
-                                            ::testing::Values(kRing), ::testing::Values(true)));
+                         ::testing::Values(std::tuple(0, 0), std::tuple(O_DIRECT, 0),
+                                           std::tuple(O_DIRECT, int{IOSQE_ASYNC})));
 
-// Without io_uring the mount cannot probe the kernel, and assumes that it advances no offset.
-class OldKernelDirectRingTest : public DirectRingTest {
-  void SetUp() override {
-    if (::geteuid() != 0) GTEST_SKIP() << "fusermount3 does not work under a seccomp filter";
-    DirectRingTest::SetUp();
-  }
-  Arguments GetMountLauncher() const override {
-    return {std::filesystem::read_symlink("/proc/self/exe").replace_filename("without_ring_setup")};
-  }
-};
+using GuardedRingTest = GuardedMountFixture;
 
-INSTANTIATE_TEST_SUITE_P(Descriptors, OldKernelDirectRingTest,
-                         ::testing::Values(std::tuple(O_DIRECT, kRing, true)));
-
-TEST_P(OldKernelDirectRingTest, RefusesOnlyCallsAtTheFileOffset) {
+TEST_F(GuardedRingTest, RefusesOnlyCallsAtTheFileOffset) {
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
   std::string buffer(1, '\0');
   for (const std::string_view record : {"a"sv, "b"sv}) {
-    EXPECT_EQ(WriteWith(kRing, file_, 0, record, 0), 1);
-    EXPECT_EQ(WriteWith(kRing, file_, /*offset=*/-1, "x"sv, 0), -EIO);
-    EXPECT_EQ(ReadWith(kRing, file_, /*offset=*/-1, buffer), -EIO);
-    EXPECT_EQ(ReadWith(kRing, file_, 0, buffer), 1);
+    EXPECT_EQ(WriteWith(kRing, file, 0, record), 1);
+    EXPECT_EQ(WriteWith(kRing, file, kFileOffset, "x"sv), -EIO);
+    EXPECT_EQ(ReadWith(kRing, file, kFileOffset, buffer), -EIO);
+    EXPECT_EQ(ReadWith(kRing, file, 0, buffer), 1);
     EXPECT_EQ(buffer, record);
   }
-  EXPECT_EQ(WriteWith(IoInterface::kSynchronous, file_, /*offset=*/-1, "c"sv, 0), 1);
-  EXPECT_EQ(WriteWith(IoInterface::kLibaio, file_, 1, "d"sv, 0), 1);
-  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "cd");
+  Ring ring;
+  EXPECT_EQ(ring.RunEntry(MakeRingEntry(IORING_OP_WRITE, file.get(), kFileOffset, "x"sv)), -EIO);
+  EXPECT_EQ(WriteWith(kSynchronous, file, kFileOffset, "c"sv), 1);
+  EXPECT_EQ(WriteWith(IoInterface::kLibaio, file, 1, "d"sv), 1);
+  ring.ClearSlots();
+  EXPECT_EQ(WriteWith(kRing, file, kFileOffset, "x"sv, RWF_APPEND), -EIO);
+  const FileDescriptor log = OpenFile(GetPath("file"), O_WRONLY | O_APPEND | O_DIRECT);
+  EXPECT_EQ(WriteWith(kRing, file, kFileOffset, "x"sv, RWF_APPEND), -EIO);
+  EXPECT_EQ(WriteWith(kRing, log, kFileOffset, "x"sv), -EIO);
+  EXPECT_EQ(WriteWith(kRing, log, 0, "e"sv), 1);
+  EXPECT_EQ(WriteWith(kRing, file, 0, "f"sv, RWF_APPEND), 1);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "cdef");
+}
+
+TEST_F(GuardedRingTest, ExplicitWritesSucceedAfterTheReuseOfTheirSlots) {
+  const std::string text = GenerateText(8, 1);
+  for (const bool is_registered : {false, true}) {
+    const std::string name = fmt::to_string(is_registered);
+    FileDescriptor file = OpenFile(GetPath(name));
+    const int descriptor = is_registered ? 0 : file.get();
+    Ring ring(1);
+    ASSERT_TRUE(!is_registered || ring.RegisterFile(std::exchange(file, {})));
+    for (off_t offset = 7; offset >= 0; --offset) {
+      io_uring_sqe entry = MakeRingEntry(IORING_OP_WRITE, descriptor, offset, {&text[offset], 1});
+      entry.flags = is_registered ? IOSQE_FIXED_FILE : 0;
+      ring.Submit({entry});
+      ring.ClearSlots();
+    }
+    EXPECT_THAT(ring.WaitForResults(), Each(1));
+    EXPECT_EQ(ReadWholeFile(GetSecondPath(name)), text);
+  }
+}
+
+TEST_F(GuardedRingTest, FioVerifiesWhatItWrote) {
+  if (!IsOk(RunCommand({"sh", "-c", "command -v fio"}))) GTEST_SKIP() << "fio is not installed";
+  EXPECT_TRUE(IsOk(RunCommand({"sh", "-ec", R"sh(
+    for engine in "libaio --direct=1" io_uring "io_uring --direct=1 --nonvectored=0" \
+                  "io_uring --registerfiles --fixedbufs --sqthread_poll=1"; do
+      fio --name=job --directory="$0" --ioengine=$engine --iodepth=8 --size=16m --rw=randwrite \
+          --bsrange=4k-2m --verify=crc32c --verify_fatal=1 --verify_state_save=0 --unlink=1
+    done
+  )sh",
+                               first_mount().path()})));
+}
+
+class UntracedRingTest : public GuardedMountFixture {
+  bool HasPtraceAccess() const override { return false; }
+};
+
+TEST_F(UntracedRingTest, RefusesEveryCallOfIoUring) {
+  WriteWholeFile(GetPath("file"), "text");
+  std::string buffer(8, '\0');
+  for (const int flags : {O_DIRECT, O_DIRECT | O_NONBLOCK, 0, O_NONBLOCK}) {
+    // Older kernels neither poll nor need the guard for those.
+    if (flags == 0 && !HasKernelVersion(6, 12)) break;
+    for (const IoInterface interface : {kRing, IoInterface::kIoUringWorker}) {
+      for (const off_t offset : {kFileOffset, off_t{0}}) {
+        const auto open_file = [&] { return OpenFile(GetPath("file"), O_RDWR | flags); };
+        EXPECT_EQ(WriteWith(interface, open_file(), offset, "x"sv), -EIO) << "flags=" << flags;
+        EXPECT_EQ(ReadWith(interface, open_file(), offset, buffer), -EIO) << "flags=" << flags;
+      }
+    }
+  }
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ReadWith(kRing, file, 0, buffer);
+  EXPECT_EQ(WriteWith(kSynchronous, file, kFileOffset, "n"sv), 1);
+  EXPECT_EQ(ReadAt(file, 0, 8), "next");
+}
+
+TEST_F(UntracedRingTest, ANonblockingReadSucceedsAfterAnEvent) {
+  WriteWholeFile(GetPath("file"), "text");
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY | O_NONBLOCK);
+  const FileDescriptor poller(::epoll_create1(EPOLL_CLOEXEC));
+  epoll_event event{.events = EPOLLIN | EPOLLET};
+  ASSERT_EQ(::epoll_ctl(poller.get(), EPOLL_CTL_ADD, file.get(), &event), 0);
+  ASSERT_EQ(::epoll_wait(poller.get(), &event, 1, 0), 1);
+  std::string buffer(4, '\0');
+  EXPECT_EQ(ReadWith(kSynchronous, file, kFileOffset, buffer), -EAGAIN);
+  EXPECT_EQ(::epoll_wait(poller.get(), &event, 1, 0), 1);
+  EXPECT_EQ(ReadWith(kSynchronous, file, kFileOffset, buffer), 4);
+  EXPECT_EQ(buffer, "text");
 }
 
 }  // namespace

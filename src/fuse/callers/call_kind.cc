@@ -81,14 +81,50 @@ std::uint64_t ReadVectorSize(pid_t thread_id, const SystemCall& call) {
   return size;
 }
 
-// Returns 0 unless `blocks` is a single write.
-std::uint64_t ReadWriteSize(pid_t thread_id, const std::vector<iocb>& blocks) {
-  if (blocks.size() != 1) return 0;
-  const iocb& block = blocks[0];
-  if (block.aio_lio_opcode == IOCB_CMD_PWRITE) return block.aio_nbytes;
-  if (block.aio_lio_opcode != IOCB_CMD_PWRITEV) return 0;
-  return ReadVectorSize(thread_id,
-                        {SYS_pwritev, {block.aio_fildes, block.aio_buf, block.aio_nbytes}});
+// For read, write, and their positional and vectored forms.
+TransferArguments ParseTransfer(pid_t thread_id, const SystemCall& call) {
+  const auto is_one_of = [&](std::initializer_list<std::uint64_t> numbers) {
+    return std::ranges::count(numbers, call.number) != 0;
+  };
+  const bool uses_file_offset = is_one_of({SYS_read, SYS_readv, SYS_write, SYS_writev});
+  const bool has_one_buffer = is_one_of({SYS_read, SYS_pread64, SYS_write, SYS_pwrite64});
+  return {.is_write = is_one_of({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2}),
+          .descriptor = static_cast<int>(call.arguments[0]),
+          .offset = uses_file_offset ? -1 : static_cast<off_t>(call.arguments[3]),
+          .size = has_one_buffer ? call.arguments[2] : ReadVectorSize(thread_id, call)};
+}
+
+std::vector<TransferArguments> ParseTransfers(pid_t thread_id, const std::vector<iocb>& blocks) {
+  std::vector<TransferArguments> transfers;
+  for (const iocb& block : blocks) {
+    const int code = block.aio_lio_opcode;
+    const bool is_vectored = code == IOCB_CMD_PREADV || code == IOCB_CMD_PWRITEV;
+    if (!is_vectored && code != IOCB_CMD_PREAD && code != IOCB_CMD_PWRITE) continue;
+    const SystemCall vector_call{SYS_readv, {block.aio_fildes, block.aio_buf, block.aio_nbytes}};
+    transfers.push_back(
+        {.is_write = code == IOCB_CMD_PWRITE || code == IOCB_CMD_PWRITEV,
+         .descriptor = static_cast<int>(block.aio_fildes),
+         .offset = block.aio_offset,
+         .size = is_vectored ? ReadVectorSize(thread_id, vector_call) : block.aio_nbytes});
+  }
+  return transfers;
+}
+
+// Returns 0 unless all writes in `transfers` have the same size.
+std::uint64_t GetCommonWriteSize(const std::vector<TransferArguments>& transfers) {
+  std::optional<std::uint64_t> size;
+  for (const TransferArguments& transfer : transfers) {
+    if (!transfer.is_write) continue;
+    if (size && size != transfer.size) return 0;
+    size = transfer.size;
+  }
+  return size.value_or(0);
+}
+
+SystemCallInfo ClassifySplice(std::uint64_t source_descriptor, std::uint64_t target_descriptor) {
+  return {.transfers = {{/*is_write=*/false, static_cast<int>(source_descriptor)},
+                        {/*is_write=*/true, static_cast<int>(target_descriptor)}},
+          .may_read_into_kernel = true};
 }
 
 ReadArguments ParseReadArguments(pid_t thread_id, const SystemCall& call) {
@@ -131,32 +167,36 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_pread64:
     case SYS_preadv:
     case SYS_preadv2:
-      return {.kind = CallKind::kOther, .read = ParseReadArguments(thread_id, call)};
+      return {.kind = CallKind::kOther,
+              .transfers = {ParseTransfer(thread_id, call)},
+              .read = ParseReadArguments(thread_id, call)};
     case SYS_write:
-      return {.size = call.arguments[2]};
     case SYS_writev:
-      return {.size = ReadVectorSize(thread_id, call)};
     case SYS_pwrite64:
-      return {.may_move_file_offset = false, .size = call.arguments[2]};
     case SYS_pwritev:
-      return {.may_move_file_offset = false, .size = ReadVectorSize(thread_id, call)};
+    case SYS_pwritev2: {
+      const TransferArguments write = ParseTransfer(thread_id, call);
+      return {.kind = ClassifyWriteFlags(call.number == SYS_pwritev2 ? call.arguments[5] : 0),
+              .may_move_file_offset = write.offset == -1,
+              .size = write.size,
+              .transfers = {write}};
+    }
     case SYS_sendfile:
+      return ClassifySplice(call.arguments[1], call.arguments[0]);
     case SYS_splice:
     case SYS_copy_file_range:
-      return {.may_read_into_kernel = true};
+      return ClassifySplice(call.arguments[0], call.arguments[2]);
     case SYS_execve:
     case SYS_execveat:
     case SYS_finit_module:
       return {.kind = CallKind::kOther, .may_read_into_kernel = true};
-    case SYS_pwritev2: {
-      const bool moves_offset = static_cast<off_t>(call.arguments[3]) == -1;
-      return {ClassifyWriteFlags(call.arguments[5]), moves_offset, ReadVectorSize(thread_id, call)};
-    }
     case SYS_io_submit: {
       const std::vector<iocb> blocks = ReadControlBlocks(thread_id, call);
+      const std::vector<TransferArguments> transfers = ParseTransfers(thread_id, blocks);
       return {.kind = ClassifySubmission(blocks),
               .may_move_file_offset = false,
-              .size = ReadWriteSize(thread_id, blocks),
+              .size = GetCommonWriteSize(transfers),
+              .transfers = transfers,
               .block_list_address = call.arguments[2],
               .block_count = call.arguments[1]};
     }

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <compare>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -45,10 +46,22 @@ struct ReadArguments {
   std::vector<iovec> buffers;
 };
 
+// Of one read or write.
+struct TransferArguments {
+  // NOLINTNEXTLINE(modernize-use-nullptr): the 0 is in the generated comparison.
+  auto operator<=>(const TransferArguments&) const = default;
+
+  bool is_write = false;
+  int descriptor = -1;
+  off_t offset = -1;       // Negative for the file offset, and for the calls that splice.
+  std::uint64_t size = 0;  // 0 if it is unknown.
+};
+
 struct SystemCallInfo {
   CallKind kind = CallKind::kWrite;
   bool may_move_file_offset = true;
-  std::uint64_t size = 0;  // Of a call with a single write, otherwise 0.
+  std::uint64_t size = 0;  // Of each write of the call, or 0 if they differ or are unknown.
+  std::vector<TransferArguments> transfers;
   // io_uring_enter only tries a write, and repeats it after EAGAIN.
   bool repeats_after_eagain = false;
   bool is_io_uring_thread = false;    // A worker repeats a read after EAGAIN only once.

@@ -3,6 +3,8 @@
 #include <thread>
 
 #include "base/run_on_executor.h"
+#include "fuse/callers/caller.h"
+#include "fuse/mount.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -14,6 +16,18 @@ Task<SystemCallInfo> PollSystemCall(Shard& shard, pid_t thread_id) {
     std::this_thread::sleep_for(kCallPollInterval);
     return ReadSystemCall(thread_id);
   });
+}
+
+// A thread can start a linked io_uring write with O_DIRECT at the end of any system call. Returns
+// false if the writes of `call` are all to other files.
+Task<bool> MayWriteToFile(Shard& shard, pid_t thread_id, const SystemCallInfo& call, FileId file) {
+  const FileIdentity identity{shard.mount().connection().device, file};
+  return RunOnExecutor(
+      shard.loop(), shard.executor(), [thread_id, identity, transfers = call.transfers] {
+        return std::ranges::any_of(transfers, [&](const TransferArguments& transfer) {
+          return transfer.is_write && ReadFileOffset(thread_id, transfer.descriptor, identity);
+        });
+      });
 }
 
 }  // namespace
@@ -39,6 +53,10 @@ Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& ca
   if (call.is_copy || (!has_flag && !kernel_size.MayBeInodeSize(extent.offset))) co_return;
   const bool is_inflated_offset = kernel_size.IsInflatedOffset(extent.offset);
   call.system_call = co_await WaitForSystemCall(shard, thread_id);
+  if ((call.flags & O_DIRECT) != 0 && !call.system_call.transfers.empty()) {
+    const bool is_own_call = co_await MayWriteToFile(shard, thread_id, call.system_call, node.id);
+    if (!is_own_call) call.system_call = {CallKind::kOpaqueSubmit};
+  }
   switch (call.system_call.kind) {
     case CallKind::kWrite:
       break;

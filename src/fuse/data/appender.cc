@@ -33,9 +33,11 @@ Task<Result<std::uint64_t>> Appender::Append(ByteView data, Writer writer) {
 Task<Result<std::uint64_t>> Appender::ContinueAppend(ByteView data, Writer writer,
                                                      bool may_be_new_call) {
   // An extension returns only once the inode has its size, which a new call would start at, or
-  // after kNoticeTimeout. Until then, the two calls are concurrent.
+  // after kNoticeTimeout. Until then, the two calls are concurrent. It does not wait for an
+  // inflated inode.
   const bool is_ambiguous =
-      may_be_new_call && link_.loop().Now() >= last_append_time_ + kNoticeTimeout;
+      may_be_new_call &&
+      (kernel_size_.is_inflated() || link_.loop().Now() >= last_append_time_ + kNoticeTimeout);
   const auto select_offset = [this, is_ambiguous](AppendPosition end) -> Result<std::uint64_t> {
     if (is_ambiguous && end.offset > last_append_end_) {
       return MakeError(ESTALE, "size={} is past offset={}, where an append may have to continue",
@@ -77,13 +79,9 @@ bool Appender::RecordRequest(pid_t thread_id, Extent extent, std::uint64_t call_
   return is_first;
 }
 
-bool Appender::RecordOpaqueRequest(pid_t thread_id, Extent extent, bool is_full) {
+bool Appender::RecordOpaqueRequest(pid_t thread_id, Extent extent) {
   if (!kernel_size_.may_append_continue()) RecordCallEnd();
-  const bool is_first = RecordRequest(thread_id, extent, UINT64_MAX);
-  // Other hosts do not wait for an inflated inode, so there a new call can have the same offset
-  // after their extension has returned.
-  if (!is_full || kernel_size_.IsInflatedOffset(extent.offset)) RecordCallEnd();
-  return is_first;
+  return RecordRequest(thread_id, extent, UINT64_MAX);
 }
 
 Task<Result<std::uint64_t>> Appender::WriteUnlessOccupied(std::uint64_t offset, ByteView data,

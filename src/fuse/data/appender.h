@@ -37,9 +37,9 @@ class Appender {
   // The kernel splits an append of `call_size` bytes into serial requests. Call it for each, with
   // its kernel extent. Returns whether that request is the first of its call.
   bool RecordRequest(pid_t thread_id, Extent extent, std::uint64_t call_size);
-  // The same for a call of unknown size, which may continue if the request `is_full`. A new call at
-  // the same offset then counts as a continuation.
-  bool RecordOpaqueRequest(pid_t thread_id, Extent extent, bool is_full);
+  // The same for a call of unknown size, which may continue until the next barrier. A new call at
+  // the same offset counts as a continuation too: any extension would have changed its offset.
+  bool RecordOpaqueRequest(pid_t thread_id, Extent extent);
   // Call it if that request fails.
   void RecordCallEnd() { call_remainder_ = {}; }
   // For a write that may be meant as an append. It stores `data` at `offset`, but returns ESTALE

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,7 +12,6 @@
 #include "fuse/data/write_behind.h"
 #include "fuse/data/write_routing.h"
 #include "fuse/inodes/kernel_size.h"
-#include "fuse/io_uring/ring_offset_guard.h"
 #include "fuse/jobs/job_table.h"
 #include "fuse/locks/lock_holders.h"
 #include "fuse/pages/backing_file.h"
@@ -219,7 +217,10 @@ struct Handle {
   JobSettings job;  // Of the process that opened it.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
-  std::array<std::shared_ptr<RingOffsetGuard>, 2> ring_guards;  // For reads and for writes.
+  // The kernel's end of the latest request that may be an append, and whether a request at that
+  // offset has failed in a call that io_uring may continue: see RecordAppendResult.
+  std::optional<std::uint64_t> last_append_end;
+  bool has_partial_append = false;
   pid_t last_writer_thread_id = 0;
   pid_t last_writer_process_id = 0;
   bool skips_flush = false;   // The kernel sends no request when it is closed.

@@ -125,7 +125,15 @@ void KernelSize::RecordAppendRequest(std::uint64_t size) {
 
 bool KernelSize::CheckAppendMayContinue() {
   if (may_append_continue_) StartBarrier();
-  return may_append_continue();
+  return may_append_continue_ && !has_barrier_failed_;
+}
+
+void KernelSize::SeparateNextAppend(std::uint64_t kernel_offset) {
+  if (!is_inflated() || update_ != Update::kNone || truncation_count_ != 0) return;
+  if (size_ - DeflateOffset(size_) > kernel_offset) return;
+  // An inexact size gets a further step.
+  const bool was_exact = std::exchange(is_exact_, false);
+  if (!StoreInflatedSize()) is_exact_ = was_exact;
 }
 
 Task<> KernelSize::PrepareRetry() {

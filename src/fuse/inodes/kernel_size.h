@@ -77,9 +77,13 @@ class KernelSize {
   Task<> PrepareIoctlWriteReply(std::optional<Extent> extent);
   // Call it as soon as a request that may be an append is stored, before its lock can become idle.
   void RecordAppendRequest(std::uint64_t size);
-  // Whether the latest append may get further requests. If so, this starts a barrier to find out.
+  // Whether the latest append may get further requests.
+  bool may_append_continue() const { return may_append_continue_; }
+  // The same, but it starts a barrier to find out, and returns false if barriers fail.
   bool CheckAppendMayContinue();
-  bool may_append_continue() const { return may_append_continue_ && !has_barrier_failed_; }
+  // Other hosts do not wait for an inflated inode to get their extensions. So if an append of
+  // unknown size has an inflated `kernel_offset`, this moves the offset of all later calls.
+  void SeparateNextAppend(std::uint64_t kernel_offset);
   // False if the inode was already larger than the latest append's end at its reply.
   bool may_append_start_at_last_end() const { return may_append_start_at_last_end_; }
   void RecordAppendEnd() { may_append_continue_ = false; }

@@ -8,7 +8,7 @@ namespace stripeflow::mount {
 
 void RingDetector::ProbeKernel(const KernelConnection& connection,
                                decltype(&ProbeRingBehavior) probe_behavior) {
-  // `default_scope_` changes last. Until then it keeps RecordPoll from disabling all later polls.
+  // `default_scope_` changes last. Until then it keeps GetPollGuard from disabling later polls.
   for (const int flags : {O_DIRECT, 0}) {
     const std::optional<RingBehavior> behavior = probe_behavior(connection, flags);
     if (!behavior) continue;
@@ -18,34 +18,29 @@ void RingDetector::ProbeKernel(const KernelConnection& connection,
   }
 }
 
-bool RingDetector::RecordPoll(FileId file, std::uint64_t handle_id, pid_t thread_id,
-                              std::uint32_t events) {
-  if (default_scope_ != GuardScope::kPolledHandles && direct_scope_ != GuardScope::kPolledHandles)
-    return false;
+std::shared_ptr<RingOffsetGuard> RingDetector::GetPollGuard(FileId file, std::uint64_t handle_id) {
+  if (default_scope_ == GuardScope::kNone && direct_scope_ == GuardScope::kNone) return nullptr;
   const std::scoped_lock lock(mutex_);
-  PolledHandle& handle = polled_handles_[{file, handle_id}];
-  handle.has_ring_poll |= IsRingPoll(events);
-  handle.thread_ids.insert(thread_id);
-  return true;
+  std::shared_ptr<RingOffsetGuard>& guard = guards_[{file, handle_id}];
+  if (!guard) guard = std::make_shared<RingOffsetGuard>();
+  return guard;
+}
+
+std::shared_ptr<RingOffsetGuard> RingDetector::GetTransferGuard(FileId file,
+                                                                std::uint64_t handle_id,
+                                                                int flags) {
+  const GuardScope scope = (flags & O_DIRECT) != 0 ? direct_scope_ : default_scope_;
+  if (scope == GuardScope::kNone) return nullptr;
+  if (scope == GuardScope::kAllHandles || (flags & O_NONBLOCK) != 0)
+    return GetPollGuard(file, handle_id);
+  const std::scoped_lock lock(mutex_);
+  const auto entry = guards_.find({file, handle_id});
+  return entry != guards_.end() && entry->second->HasRingPoll() ? entry->second : nullptr;
 }
 
 void RingDetector::RecordRelease(FileId file, std::uint64_t handle_id) {
   const std::scoped_lock lock(mutex_);
-  polled_handles_.erase({file, handle_id});
-}
-
-RingUse RingDetector::ClassifyRequest(FileId file, std::uint64_t handle_id, pid_t thread_id,
-                                      int flags) {
-  const GuardScope scope = (flags & O_DIRECT) != 0 ? direct_scope_ : default_scope_;
-  if (scope == GuardScope::kNone) return RingUse::kNone;
-  if (scope == GuardScope::kAllHandles) return RingUse::kPossible;
-  const std::scoped_lock lock(mutex_);
-  const auto handle = polled_handles_.find({file, handle_id});
-  const bool is_known = handle != polled_handles_.end();
-  const bool has_polled = is_known && handle->second.thread_ids.erase(thread_id) != 0;
-  if ((flags & O_NONBLOCK) != 0) return is_known ? RingUse::kPossible : RingUse::kUnpolled;
-  if (!is_known || !handle->second.has_ring_poll) return RingUse::kNone;
-  return has_polled ? RingUse::kFirstRequest : RingUse::kLaterRequest;
+  guards_.erase({file, handle_id});
 }
 
 }  // namespace stripeflow::mount

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cinttypes>
 #include <filesystem>
 #include <map>
@@ -70,6 +71,19 @@ std::vector<io_uring_sqe> ReadRingEntries(pid_t thread_id) {
     ::munmap(array, size.mapped());
   }
   return entries;
+}
+
+bool MayHaveRing(pid_t thread_id) {
+  const std::string process = fmt::format("/proc/{}", thread_id);
+  std::error_code error;
+  // Unlike an empty table, this link tells a kernel thread from an inaccessible process.
+  if (std::filesystem::read_symlink(process + "/root", error).empty()) return true;
+  if (ReadMappingTable(thread_id).find(kRingName) != std::string::npos) return true;
+  const std::vector<int> descriptors = ListNumbers(process + "/fd", error);
+  return error || std::ranges::any_of(descriptors, [&](int descriptor) {
+           const std::string path = fmt::format("{}/fd/{}", process, descriptor);
+           return std::filesystem::read_symlink(path, error) == kRingName;
+         });
 }
 
 }  // namespace stripeflow::mount

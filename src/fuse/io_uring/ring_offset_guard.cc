@@ -1,144 +1,147 @@
 #include "fuse/io_uring/ring_offset_guard.h"
 
-#include <sys/uio.h>
-
-#include <set>
-
 #include "base/run_on_executor.h"
 #include "base/text_file.h"
-#include "fuse/callers/caller.h"
 #include "fuse/callers/caller_intent.h"
-#include "fuse/io_uring/ring_entries.h"
-#include "fuse/mount.h"
+#include "fuse/shard.h"
 
 namespace stripeflow::mount {
 namespace {
 
-constexpr std::size_t kMaxContinuationCount = 4096;
+// The submitting thread waits 127 times for a write without O_DIRECT before it starts a worker.
+constexpr std::uint64_t kWaitCountPerInspection = 100;
+constexpr std::size_t kMaxSubmittedWriteCount = 16384;
+constexpr std::size_t kMaxPostponedCount = 1024;
 
-bool IsWorkerThread(pid_t thread_id) {
+// Returns nullopt if the thread is not visible. It needs no ptrace access.
+std::optional<bool> IsWorkerThread(pid_t thread_id) {
   const Result<std::string> name = ReadTextFile(fmt::format("/proc/{}/comm", thread_id));
-  return name.ok() && name->starts_with("iou-wrk-");
+  return name.ok() ? std::optional(name->starts_with("iou-wrk-")) : std::nullopt;
 }
 
-bool HasDirection(const io_uring_sqe& entry, bool is_write) {
-  const int code = entry.opcode;
-  if (is_write)
-    return code == IORING_OP_WRITE || code == IORING_OP_WRITEV || code == IORING_OP_WRITE_FIXED;
-  return code == IORING_OP_READ || code == IORING_OP_READV || code == IORING_OP_READ_FIXED;
-}
-
-enum class OffsetSource : std::uint8_t { kUnknown, kEntry, kFileOffset };
-
-OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, Extent extent, bool is_write) {
-  const std::uint64_t offset = extent.offset;
-  bool has_matching_entry = false;
-  bool has_spanning_entry = false;  // The request may be a later one of its call.
-  bool has_explicit_entry = false;
-  bool has_registered_file_entry = false;
-  std::set<int> descriptors;
-  for (const io_uring_sqe& entry : ReadRingEntries(thread_id)) {
-    if (!HasDirection(entry, is_write) || (entry.rw_flags & RWF_APPEND) != 0) continue;
-    // Completed entries stay in the array, and their descriptors may have been reused.
-    if (HasSingleBuffer(entry) && entry.len < extent.size) continue;
-    if (entry.off != UINT64_MAX) {
-      has_matching_entry |= entry.off == offset;
-      has_spanning_entry |=
-          entry.off < offset && (!HasSingleBuffer(entry) || offset - entry.off < entry.len);
-      has_explicit_entry |= (entry.flags & IOSQE_FIXED_FILE) != 0 || entry.off == offset;
-    } else if ((entry.flags & IOSQE_FIXED_FILE) != 0) {
-      has_registered_file_entry = true;
-    } else {
-      descriptors.insert(entry.fd);
-    }
-  }
-  // /proc does not show the file offset of a registered file.
-  if (has_registered_file_entry && !has_explicit_entry) return OffsetSource::kFileOffset;
-  for (const int descriptor : descriptors) {
-    if (ReadFileOffset(thread_id, descriptor, file) == offset) return OffsetSource::kFileOffset;
-  }
-  return has_matching_entry && !has_spanning_entry ? OffsetSource::kEntry : OffsetSource::kUnknown;
+// io_uring makes the other writes only in a worker, after a poll.
+bool MayBeNonblocking(const TransferRequest& request) {
+  return !request.is_write || (request.flags & O_DIRECT) != 0;
 }
 
 }  // namespace
 
+RingOffsetGuard::PollReply RingOffsetGuard::RecordPoll(pid_t thread_id, std::uint32_t events,
+                                                       fuse_pollhandle* notification) {
+  const std::scoped_lock lock(mutex_);
+  if (notification != nullptr) notification_.reset(notification);
+  const RingPoll poll = ClassifyPoll(events);
+  if (poll == RingPoll::kNone) return PollReply::kReady;
+  has_ring_poll_ = true;
+  has_attempt_poll_ |= poll == RingPoll::kAttempt;
+  const bool is_write = (events & POLLOUT) != 0;
+  if (GetTracker(is_write).RecordPoll(thread_id, poll) && notification_) {
+    // The call is in the file's wait queue already.
+    fuse_lowlevel_notify_poll(notification_.get());
+    return PollReply::kNotReady;
+  }
+  const bool needs_inspection =
+      is_write && poll == RingPoll::kWait && write_wait_count_++ % kWaitCountPerInspection == 0;
+  return needs_inspection ? PollReply::kReadyAfterInspection : PollReply::kReady;
+}
+
+void RingOffsetGuard::RecordSubmittedWrites(pid_t thread_id) {
+  std::set<RingTransfer> writes = ListRingTransfers(thread_id, /*is_write=*/true);
+  const std::scoped_lock lock(mutex_);
+  if (submitted_writes_.size() > kMaxSubmittedWriteCount) submitted_writes_.clear();
+  submitted_writes_.merge(writes);
+}
+
+bool RingOffsetGuard::HasRingPoll() {
+  const std::scoped_lock lock(mutex_);
+  return has_ring_poll_;
+}
+
 Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& shard,
-                                                                         pid_t thread_id,
-                                                                         FileId file, Extent extent,
-                                                                         RingUse use) {
-  // The submitting thread can run a continuation at the end of any system call.
-  const bool is_unpolled_read =
-      !is_write_ && (use == RingUse::kUnpolled || use == RingUse::kLaterRequest);
-  if ((!is_unpolled_read || IsWorkerThread(thread_id)) && TakeContinuation(extent)) {
+                                                                         TransferRequest request) {
+  const pid_t thread_id = request.thread_id;
+  bool polls_first = false;
+  RingCallTracker::RequestContext context;
+  {
+    const std::scoped_lock lock(mutex_);
+    polls_first = has_attempt_poll_ && (request.flags & O_NONBLOCK) == 0;
+    context =
+        GetTracker(request.is_write).RecordRequest(thread_id, request.extent.offset, polls_first);
+  }
+  if (context.is_continuation && MayBeNonblocking(request)) {
     co_return MakeError(kContinuationError,
                         "io_uring continues a partial transfer at its first offset={}",
-                        extent.offset);
+                        request.extent.offset);
   }
-  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
-  if (call.read || IsSynchronousWrite(call.kind)) co_return TransferPtr();
-  const FileIdentity identity{shard.mount().connection().device, file};
-  const auto inspect_caller = [thread_id, identity, extent, is_write = is_write_] {
-    return std::pair(IsWorkerThread(thread_id),
-                     FindOffsetSource(thread_id, identity, extent, is_write));
-  };
-  const auto [is_worker, source] =
-      co_await RunOnExecutor(shard.loop(), shard.executor(), inspect_caller);
-  if (source == OffsetSource::kFileOffset) {
-    co_return MakeError(
-        EIO, "on this kernel, io_uring needs an explicit offset instead of -1 for file={}", file);
+  request.follows_transfer = context.follows_transfer;
+  const auto check_worker = [thread_id] { return IsWorkerThread(thread_id); };
+  const std::optional<bool> is_worker =
+      co_await RunOnExecutor(shard.loop(), shard.executor(), check_worker);
+  const bool may_start_attempt = context.follows_attempt_poll || !polls_first;
+  if (is_worker.value_or(true) || (may_start_attempt && MayBeNonblocking(request))) {
+    const OffsetSource source = co_await InspectCaller(shard, request);
+    if (source == OffsetSource::kRingFileOffset) {
+      co_return MakeError(
+          EIO, "on this kernel, io_uring needs an explicit offset instead of -1 for file={}",
+          request.file.inode);
+    }
+    if (source == OffsetSource::kUnknown) SF_CO_RETURN_IF_ERROR(AdmitUnknownRequest(request));
   }
-  const bool is_first = source == OffsetSource::kEntry && !is_unpolled_read;
-  const bool is_announced =
-      FollowsFullRequest(thread_id, extent.offset, use) || use == RingUse::kFirstRequest;
-  // Any other unreadable call is probably a synchronous one, so only an exact match counts for it.
-  const bool is_full = (is_announced || is_worker || call.kind != CallKind::kUnreadable) &&
-                       shard.mount().buffers().IsFullTransfer(extent.size);
-  // The requests of a write can come from a worker, which has not polled.
-  const bool has_exact_start =
-      !is_write_ && (use == RingUse::kFirstRequest || use == RingUse::kLaterRequest);
-  const auto record = [self = shared_from_this(), thread_id, extent, is_first, is_full,
-                       has_exact_start](Transfer* transfer) {
-    self->RecordTransfer(thread_id, extent, is_first, is_full, has_exact_start,
-                         std::unique_ptr<Transfer>(transfer)->transferred_size);
-  };
-  co_return TransferPtr(new Transfer, record);
+  co_return std::make_shared<const Transfer>(
+      Transfer{shared_from_this(), request, is_worker.value_or(false)});
 }
 
-void RingOffsetGuard::RecordTransfer(pid_t thread_id, Extent extent, bool is_first, bool is_full,
-                                     bool has_exact_start, std::uint64_t transferred_size) {
-  const std::scoped_lock lock(mutex_);
-  const auto previous = full_extents_.extract(thread_id);
-  const bool is_adjacent = previous && previous.mapped().end() == extent.offset;
-  const std::uint64_t min_offset = is_adjacent ? previous.mapped().offset : extent.offset;
-  const std::uint64_t remaining_size = extent.size - transferred_size;
-  if (remaining_size == 0) {
-    if (is_full) full_extents_[thread_id] = {min_offset, extent.end() - min_offset};
-  } else if (transferred_size != 0 || (is_adjacent && !is_first)) {
-    if (continuations_.size() == kMaxContinuationCount) continuations_.pop_front();
-    const std::uint64_t max_offset =
-        has_exact_start ? min_offset : extent.offset - (transferred_size == 0 ? 1 : 0);
-    // Its buffers begin with the rest of this request.
-    continuations_.push_back(
-        {min_offset, max_offset, remaining_size, is_full ? UINT64_MAX : remaining_size});
-  }
-}
-
-bool RingOffsetGuard::FollowsFullRequest(pid_t thread_id, std::uint64_t offset, RingUse use) {
-  const std::scoped_lock lock(mutex_);
-  if (use == RingUse::kFirstRequest) full_extents_.erase(thread_id);
-  const auto previous = full_extents_.find(thread_id);
-  return previous != full_extents_.end() && previous->second.end() == offset;
-}
-
-bool RingOffsetGuard::TakeContinuation(Extent extent) {
-  const std::scoped_lock lock(mutex_);
-  const auto match = std::ranges::find_if(continuations_, [extent](const Continuation& candidate) {
-    return candidate.min_offset <= extent.offset && extent.offset <= candidate.max_offset &&
-           candidate.min_size <= extent.size && extent.size <= candidate.max_size;
+void RingOffsetGuard::FinishTransfer(const TransferPtr& transfer, std::uint64_t transferred_size) {
+  if (!transfer) return;
+  RingOffsetGuard& guard = *transfer->guard;
+  const TransferRequest& request = transfer->request;
+  const std::scoped_lock lock(guard.mutex_);
+  guard.GetTracker(request.is_write)
+      .RecordTransfer(request.thread_id, {request.extent.offset, transferred_size},
+                      MayBeNonblocking(request), transfer->is_worker);
+  if (!request.is_write) return;
+  // A completed write is no evidence for a later request.
+  std::erase_if(guard.submitted_writes_, [&](const RingTransfer& write) {
+    const auto offset = static_cast<std::uint64_t>(write.arguments.offset);
+    const std::uint64_t size = write.arguments.size;
+    return size != 0 ? offset + size == request.extent.end() : offset == request.extent.offset;
   });
-  if (match == continuations_.end()) return false;
-  continuations_.erase(match);
-  return true;
+}
+
+Task<OffsetSource> RingOffsetGuard::InspectCaller(Shard& shard, TransferRequest request) {
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, request.thread_id);
+  const auto find_source = [self = shared_from_this(), request, call] {
+    const OffsetSource source = FindOffsetSource(request, call);
+    if (source != OffsetSource::kUnknown || MayBeNonblocking(request)) return source;
+    std::unique_lock lock(self->mutex_);
+    const std::set<RingTransfer> writes = self->submitted_writes_;
+    lock.unlock();
+    return writes.empty() ? source : FindOffsetSource(request, writes);
+  };
+  co_return co_await RunOnExecutor(shard.loop(), shard.executor(), find_source);
+}
+
+Status RingOffsetGuard::AdmitUnknownRequest(const TransferRequest& request) {
+  const std::scoped_lock lock(mutex_);
+  if (!has_ring_poll_ && !MayBeNonblocking(request)) return {};
+  if (has_ring_poll_ || (request.flags & O_NONBLOCK) == 0) {
+    return MakeError(EIO,
+                     "the request at offset={} of file={} may be from io_uring at offset -1, which "
+                     "this kernel does not advance: the mount needs ptrace access to the caller, "
+                     "and its submission entry",
+                     request.extent.offset, request.file.inode);
+  }
+  // io_uring would have polled before it repeated the request.
+  const auto postponed = std::ranges::find(postponed_extents_, request.extent);
+  if (postponed != postponed_extents_.end()) {
+    postponed_extents_.erase(postponed);
+    return {};
+  }
+  if (postponed_extents_.size() == kMaxPostponedCount) postponed_extents_.pop_front();
+  postponed_extents_.push_back(request.extent);
+  // With edge-triggered epoll, the program repeats its call only after an event.
+  if (notification_) fuse_lowlevel_notify_poll(notification_.get());
+  return {EAGAIN, "the request may be from io_uring"};
 }
 
 }  // namespace stripeflow::mount

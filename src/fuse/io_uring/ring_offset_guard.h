@@ -1,66 +1,72 @@
 #pragma once
 
+#include <fuse_lowlevel.h>
+
+#include <array>
 #include <deque>
-#include <map>
 #include <memory>
 #include <mutex>
 
-#include "base/bytes.h"
 #include "base/result.h"
 #include "base/task.h"
-#include "fuse/io_uring/ring_detector.h"
-#include "protocol/layout.h"
+#include "fuse/io_uring/offset_source.h"
+#include "fuse/io_uring/ring_call_tracker.h"
 
 namespace stripeflow::mount {
 
 class Shard;
 
-// Many kernels do not advance the offset of an io_uring call, some only with O_DIRECT. So the
-// next call at the file offset, and the kernel's own continuation of a partial transfer, use the
-// same offset again. This refuses both, for either the reads or the writes of one handle. A refused
-// continuation makes the call return its short count (journal/bugs/io-uring-file-offset.md).
+// Many kernels do not advance the offset of an io_uring call, some only with O_DIRECT. So the next
+// call at the file offset, and the kernel's own continuation of a partial transfer, use the same
+// offset again. This admits a request of one handle only with evidence that it is neither
+// (journal/io-uring-offsets.md). Thread-safe.
 class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
  public:
-  // An admitted request. Destroy it before the reply, on any thread.
+  // An admitted request.
   struct Transfer {
-    std::uint64_t transferred_size = 0;
+    std::shared_ptr<RingOffsetGuard> guard;
+    TransferRequest request;
+    bool is_worker = false;
   };
-  using TransferPtr = std::shared_ptr<Transfer>;
+  using TransferPtr = std::shared_ptr<const Transfer>;
 
-  // The error for a continuation, which the program does not see.
+  enum class PollReply : std::uint8_t {
+    kReady,
+    kNotReady,
+    kReadyAfterInspection,  // RecordSubmittedWrites comes first.
+  };
+
+  // The program does not see this error: its call returns the short count.
   static constexpr int kContinuationError = ECANCELED;
 
-  explicit RingOffsetGuard(bool is_write) : is_write_(is_write) {}
+  // Takes ownership of `notification`, which may be null.
+  PollReply RecordPoll(pid_t thread_id, std::uint32_t events, fuse_pollhandle* notification);
+  // Saves the entries of a thread that waits for a poll. It may reuse their slots before a worker
+  // makes their requests. This may block, so it must not run on a shard.
+  void RecordSubmittedWrites(pid_t thread_id);
+  // Whether io_uring has polled the handle.
+  bool HasRingPoll();
 
-  // Returns null for a request that cannot get a continuation.
-  Task<Result<TransferPtr>> AdmitRequest(Shard& shard, pid_t thread_id, FileId file, Extent extent,
-                                         RingUse use);
-  static void FinishTransfer(TransferPtr transfer, std::uint64_t transferred_size) {
-    if (transfer) std::exchange(transfer, nullptr)->transferred_size = transferred_size;
-  }
+  // Returns EIO for a request that may be at offset -1, or kContinuationError. If only a poll can
+  // tell, and the descriptor has O_NONBLOCK, it returns EAGAIN and admits the repeated request.
+  Task<Result<TransferPtr>> AdmitRequest(Shard& shard, TransferRequest request);
+  // Call it before the reply. `transfer` may be null.
+  static void FinishTransfer(const TransferPtr& transfer, std::uint64_t transferred_size);
 
  private:
-  // The first request of a possible continuation.
-  struct Continuation {
-    std::uint64_t min_offset = 0;
-    std::uint64_t max_offset = 0;
-    std::uint64_t min_size = 0;
-    std::uint64_t max_size = 0;
-  };
+  RingCallTracker& GetTracker(bool is_write) { return trackers_[is_write ? 1 : 0]; }
+  Task<OffsetSource> InspectCaller(Shard& shard, TransferRequest request);
+  Status AdmitUnknownRequest(const TransferRequest& request);
 
-  // `is_first` means that the request surely starts its call, and `is_full` that the call may have
-  // a further request. With `has_exact_start`, the adjacent requests all belong to that call.
-  void RecordTransfer(pid_t thread_id, Extent extent, bool is_first, bool is_full,
-                      bool has_exact_start, std::uint64_t transferred_size);
-  bool TakeContinuation(Extent extent);
-  // Whether the request at `offset` may follow a recorded one of the same call.
-  bool FollowsFullRequest(pid_t thread_id, std::uint64_t offset, RingUse use);
-
-  const bool is_write_;
   std::mutex mutex_;
-  std::map<pid_t, Extent>
-      full_extents_;  // By thread: its latest adjacent requests, if all are full.
-  std::deque<Continuation> continuations_;
+  std::array<RingCallTracker, 2> trackers_;
+  std::unique_ptr<fuse_pollhandle, void (*)(fuse_pollhandle*)> notification_{
+      nullptr, fuse_pollhandle_destroy};
+  bool has_ring_poll_ = false;
+  bool has_attempt_poll_ = false;
+  std::uint64_t write_wait_count_ = 0;
+  std::set<RingTransfer> submitted_writes_;
+  std::deque<Extent> postponed_extents_;  // Of the requests that have got EAGAIN.
 };
 
 }  // namespace stripeflow::mount

@@ -16,6 +16,7 @@
 #include "base/scope_exit.h"
 #include "fuse/connection/hidden_directory.h"
 #include "fuse/detached_thread.h"
+#include "fuse/io_uring/ring_poll.h"
 #include "mount_protocol/private_descriptors.h"
 
 namespace stripeflow::mount {
@@ -109,7 +110,7 @@ bool ServeProbeRequest(int descriptor, ByteView request) {
     case FUSE_POLL: {
       fuse_poll_in poll{};
       std::memcpy(&poll, &request[sizeof(header)], sizeof(poll));
-      if (IsRingPoll(poll.events)) was_polled = true;
+      if (ClassifyPoll(poll.events) == RingPoll::kAttempt) was_polled = true;
       SendReply(descriptor, header, fuse_poll_out{.revents = POLLIN});
       break;
     }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <poll.h>
-
 #include <optional>
 
 #include "base/bytes.h"
@@ -11,13 +9,9 @@
 // For that it reads a file in the hidden directory through a ring.
 namespace stripeflow::mount {
 
-// Whether a FUSE_POLL for `events` is io_uring's check before a read or write. All other polls also
-// ask for errors or priority data.
-inline bool IsRingPoll(std::uint32_t events) { return events == POLLIN || events == POLLOUT; }
-
 struct RingBehavior {
   bool advances_offset = false;
-  bool polls_first = false;  // Such a poll precedes the call's requests.
+  bool polls_first = false;  // A RingPoll::kAttempt precedes the call's requests.
 };
 
 // `open_flags` is 0 or O_DIRECT. Returns nullopt if this process cannot use io_uring. It waits for

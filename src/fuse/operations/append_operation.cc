@@ -30,6 +30,11 @@ Task<Status> RefuseInflatedAppend(Shard& shard, FileNode& node, pid_t thread_id,
                       thread_id);
 }
 
+bool MayBeUnguardedRingAppend(const WriteCall& call) {
+  return call.may_be_append && call.system_call.transfers.empty() && (call.flags & O_DIRECT) != 0 &&
+         !call.ring_guard;
+}
+
 }  // namespace
 
 Task<Status> Append(Shard& shard, Request& request, FileNode& node, WriteCall& call,
@@ -41,10 +46,9 @@ Task<Status> Append(Shard& shard, Request& request, FileNode& node, WriteCall& c
     co_return co_await RefuseInflatedAppend(shard, node, thread_id, system_call);
   }
   const Extent extent = call.GetKernelExtent();
-  const bool is_full = shard.mount().buffers().IsFullTransfer(extent.size);
   const bool is_first_request =
       system_call.size != 0 ? node.appender.RecordRequest(thread_id, extent, system_call.size)
-                            : node.appender.RecordOpaqueRequest(thread_id, extent, is_full);
+                            : node.appender.RecordOpaqueRequest(thread_id, extent);
   Result<std::uint64_t> offset = Status(EINTR, "interrupted");
   const ScopeExit end_failed_call([&] {
     if (!offset.ok()) node.appender.RecordCallEnd();
@@ -72,8 +76,10 @@ Task<Status> Append(Shard& shard, Request& request, FileNode& node, WriteCall& c
   auto append = is_first_request ? node.appender.Append(call.data, writer)
                                  : node.appender.ContinueAppend(call.data, writer, may_be_new_call);
   offset = co_await append;
-  if (offset.ok()) call.offset = *offset;
-  co_return offset.status();
+  SF_CO_RETURN_IF_ERROR(offset);
+  call.offset = *offset;
+  if (system_call.size == 0) node.kernel_size.SeparateNextAppend(call.kernel_offset);
+  co_return Status();
 }
 
 Task<Status> WritePossibleAppend(Shard& shard, Request& request, FileNode& node,
@@ -86,6 +92,22 @@ Task<Status> WritePossibleAppend(Shard& shard, Request& request, FileNode& node,
   co_await node.kernel_size.PrepareRetry();
   if (call.system_call.repeats_after_eagain) co_return Status(kRestartError, "the range has data");
   co_return offset.status();
+}
+
+void RecordAppendResult(Handle& handle, const WriteCall& call, const Status& status) {
+  if (!MayBeUnguardedRingAppend(call)) return;
+  if (status.ok()) {
+    handle.last_append_end = call.GetKernelExtent().end();
+  } else if (handle.last_append_end == call.kernel_offset) {
+    handle.has_partial_append |= handle.node->kernel_size.may_append_continue();
+  }
+}
+
+Status RefuseRestOfAppend(const Handle& handle, const WriteCall& call) {
+  if (!handle.has_partial_append || !MayBeUnguardedRingAppend(call)) return {};
+  return MakeError(EIO,
+                   "io_uring may be continuing a partial append to file={}: open the file again",
+                   handle.node->id);
 }
 
 }  // namespace stripeflow::mount

@@ -16,4 +16,10 @@ Task<Status> Append(Shard& shard, Request& request, FileNode& node, WriteCall& c
 Task<Status> WritePossibleAppend(Shard& shard, Request& request, FileNode& node,
                                  const WriteCall& call, SessionId session);
 
+// If a later request of an append with O_DIRECT fails, io_uring submits the rest as a new append,
+// and then reports the whole size. Without a RingOffsetGuard, the mount cannot tell that rest from
+// the handle's other appends of unknown size. So the second function returns EIO for them all.
+void RecordAppendResult(Handle& handle, const WriteCall& call, const Status& status);
+Status RefuseRestOfAppend(const Handle& handle, const WriteCall& call);
+
 }  // namespace stripeflow::mount

@@ -29,16 +29,20 @@ Task<Result<SessionId>> VerifyLocks(Shard& shard, const Request& request, const 
   co_return session;
 }
 
-// Sets `transfer`, or replies to a continuation, whose refusal is no failure of the caller's job.
-Task<Status> ApplyRingGuard(Shard& shard, Request& request, Handle& handle, Extent extent,
-                            bool is_write, RingUse use, RingOffsetGuard::TransferPtr& transfer) {
-  std::shared_ptr<RingOffsetGuard>& guard = handle.ring_guards[is_write ? 1 : 0];
-  if (!guard) guard = std::make_shared<RingOffsetGuard>(is_write);
-  Result<RingOffsetGuard::TransferPtr> admitted =
-      co_await guard->AdmitRequest(shard, request.caller().pid, handle.node->id, extent, use);
-  if (admitted.ok()) transfer = std::move(*admitted);
+// Completes `transfer`. The two refusals that are no failure of the caller's job get their reply
+// here.
+Task<Result<RingOffsetGuard::TransferPtr>> ApplyRingGuard(Shard& shard, Request& request,
+                                                          const FileNode& node,
+                                                          RingOffsetGuard& guard,
+                                                          TransferRequest transfer) {
+  transfer.thread_id = request.caller().pid;
+  transfer.file = {shard.mount().connection().device, node.id};
+  transfer.is_full = shard.mount().buffers().IsFullTransfer(transfer.extent.size);
+  transfer.is_only_handle = node.open_count == 1;
+  Result<RingOffsetGuard::TransferPtr> admitted = co_await guard.AdmitRequest(shard, transfer);
   if (admitted.status().code() == RingOffsetGuard::kContinuationError) request.ReplyStatus(EIO);
-  co_return admitted.status();
+  if (admitted.status().code() == EAGAIN) request.ReplyStatus(EAGAIN);
+  co_return admitted;
 }
 
 // Serves the writes that need the file's own shard. Returns false for the others.
@@ -88,6 +92,7 @@ bool RefuseCopyIfMappable(Request& request, const FileNode& node, const WriteCal
 
 Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  RecordAppendResult(handle, call, status);
   if (status.code() == kRestartError) {
     request.ReplyStatus(call.system_call.repeats_after_eagain ? EAGAIN : kRestartError);
     co_return Status();
@@ -106,7 +111,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   if (call.is_copy) handle.node->kernel_size.RecordCopyReply();
   shard.mount().loads().Record(request.caller(), {.written_byte_count = call.data.size()});
-  RingOffsetGuard::FinishTransfer(std::move(call.ring_transfer), call.data.size());
+  RingOffsetGuard::FinishTransfer(call.ring_transfer, call.data.size());
   request.Reply(fuse_reply_write, call.data.size());
   co_return Status();
 }
@@ -189,10 +194,10 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   if (call.fills_page_cache())
     co_return co_await ReadPages(shard, request, handle.node, call.extent,
                                  /*is_backing_read=*/false);
-  if (call.ring_use != RingUse::kNone) {
-    SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.extent,
-                                                  /*is_write=*/false, call.ring_use,
-                                                  call.ring_transfer));
+  if (call.ring_guard) {
+    const TransferRequest transfer{.extent = call.extent, .flags = call.flags};
+    SF_CO_ASSIGN_OR_RETURN(call.ring_transfer, co_await ApplyRingGuard(shard, request, *handle.node,
+                                                                       *call.ring_guard, transfer));
   }
   co_await handle.node->WriteBackStores(call.extent);
   co_await DrainBeforeRead(*handle.node, call.extent);
@@ -228,12 +233,15 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   call.token = handle.node->kernel_size.BeginWrite();
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
-  // The kernel computes the offset of an append again for each attempt.
-  if (call.ring_use != RingUse::kNone && (call.flags & O_APPEND) == 0) {
-    SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.GetKernelExtent(),
-                                                  /*is_write=*/true, call.ring_use,
-                                                  call.ring_transfer));
+  if (call.ring_guard) {
+    const TransferRequest transfer{.extent = call.GetKernelExtent(),
+                                   .is_write = true,
+                                   .flags = call.flags,
+                                   .may_be_append = call.may_be_append};
+    SF_CO_ASSIGN_OR_RETURN(call.ring_transfer, co_await ApplyRingGuard(shard, request, *handle.node,
+                                                                       *call.ring_guard, transfer));
   }
+  SF_CO_RETURN_IF_ERROR(RefuseRestOfAppend(handle, call));
   if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
   if (!is_written.ok() || *is_written) {

@@ -2,6 +2,7 @@
 
 #include "fuse/callers/call_kind.h"
 #include "fuse/connection/request_reader.h"
+#include "fuse/io_uring/ring_offset_guard.h"
 #include "fuse/shard.h"
 
 namespace stripeflow::mount {
@@ -13,7 +14,8 @@ struct ReadCall {
   FileId file = 0;
   Accessor accessor;
   Extent extent;
-  RingUse ring_use = RingUse::kNone;
+  int flags = 0;  // The descriptor's current status flags.
+  std::shared_ptr<RingOffsetGuard> ring_guard;
   RingOffsetGuard::TransferPtr ring_transfer;
 };
 
@@ -30,7 +32,7 @@ struct WriteCall {
   bool is_copy = false;
   bool may_be_append = false;
   bool clears_privileges = false;  // The caller lacks CAP_FSETID.
-  RingUse ring_use = RingUse::kNone;
+  std::shared_ptr<RingOffsetGuard> ring_guard;
   RingOffsetGuard::TransferPtr ring_transfer;
   RequestBufferPool::Buffer buffer;
   KernelSize::WriteToken token;

@@ -1,7 +1,6 @@
 #include "fuse/operations/operation_table.h"
 
 #include <linux/fuse.h>
-#include <poll.h>
 #include <sys/file.h>
 
 #include <cstring>
@@ -19,6 +18,7 @@
 #include "fuse/operations/namespace_operations.h"
 #include "fuse/operations/page_operations.h"
 #include "fuse/operations/path_operations.h"
+#include "fuse/operations/poll_operation.h"
 #include "fuse/operations/seek_operation.h"
 #include "fuse/pages/page_drops.h"
 
@@ -193,24 +193,18 @@ bool HasInflatedPages(Extent extent) {
   return IsInflatedOffset(extent.offset) || IsInflatedOffset(extent.end());
 }
 
-RingUse FindRingUse(fuse_req_t raw, FileId id, const fuse_file_info& file) {
-  return GetMount(raw).rings().ClassifyRequest(id, file.fh, fuse_req_ctx(raw)->pid, file.flags);
-}
-
-// A regular file is always ready. After ENOSYS, the kernel answers that by itself.
-void ServePoll(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, fuse_pollhandle* notification) {
-  if (notification != nullptr) fuse_pollhandle_destroy(notification);
-  if (GetMount(raw).rings().RecordPoll(id, file->fh, fuse_req_ctx(raw)->pid, file->poll_events)) {
-    fuse_reply_poll(raw, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
-  } else {
-    fuse_reply_err(raw, ENOSYS);
-  }
+std::shared_ptr<RingOffsetGuard> GetRingGuard(fuse_req_t raw, FileId id,
+                                              const fuse_file_info& file) {
+  return GetMount(raw).rings().GetTransferGuard(id, file.fh, file.flags);
 }
 
 void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
-  const ReadCall call{
-      id, {file->fh, file->lock_owner}, MakeExtent(offset, size), FindRingUse(raw, id, *file)};
-  if (!call.fills_page_cache() && call.ring_use == RingUse::kNone) {
+  const ReadCall call{id,
+                      {file->fh, file->lock_owner},
+                      MakeExtent(offset, size),
+                      file->flags,
+                      GetRingGuard(raw, id, *file)};
+  if (!call.fills_page_cache() && !call.ring_guard) {
     if (const auto data = GetMount(raw).leased_blocks().Find(id, file->fh, call.extent)) {
       const auto reply = [&] {
         GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.read_byte_count = size});
@@ -240,7 +234,7 @@ void ServeWrite(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, of
                      .data = AsBytes({data, size}),
                      .flags = file->flags,
                      .clears_privileges = MustClearPrivileges(data),
-                     .ring_use = FindRingUse(raw, id, *file),
+                     .ring_guard = GetRingGuard(raw, id, *file),
                      .buffer = RequestReader::TakeCurrentBuffer()});
 }
 

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/file_descriptor.h"
-#include "protocol/layout.h"
 
 namespace stripeflow::test {
 
@@ -20,11 +17,5 @@ long ReadWith(IoInterface interface, const FileDescriptor& file, off_t offset,
               std::span<char> buffer);
 long WriteWith(IoInterface interface, const FileDescriptor& file, off_t offset,
                std::span<const char> buffer, int flags = 0);
-// Makes two reads with two entries of one ring, and returns the result of the second.
-long ReadTwiceWithRing(const FileDescriptor& file, off_t first_offset, off_t second_offset,
-                       std::span<char> buffer);
-// Submits both reads with one system call, and returns their results.
-std::vector<long> ReadBatchWithRing(const FileDescriptor& file,
-                                    const std::array<Extent, 2>& extents);
 
 }  // namespace stripeflow::test
