@@ -55,7 +55,7 @@ Result<Identity> CreateIdentity(const char* common_name, const Extensions& exten
   const bool is_created =
       identity.key && certificate != nullptr && X509_set_version(certificate, X509_VERSION_3) &&
       ASN1_INTEGER_set(X509_get_serialNumber(certificate), issuer != nullptr ? 2 : 1) &&
-      X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
+      ASN1_TIME_set(X509_getm_notBefore(certificate), 0) &&
       X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDayCount, 0, nullptr) &&
       X509_set_pubkey(certificate, identity.key.get()) &&
       X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/durable_directory.h"
@@ -31,6 +32,20 @@ Result<FileTimes> ReadFileTimes(const std::string& path) {
   return FileTimes{to_ns(status.st_mtim), to_ns(status.st_ctim)};
 }
 
+Result<bool> SearchFile(const std::string& path, std::string_view pattern) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return MakeSystemError("open " + path);
+  std::string block(kMiB, '\0');
+  for (std::string window; file;) {
+    file.read(block.data(), std::ssize(block));
+    window.erase(0, window.size() - std::min(window.size(), pattern.size()));
+    window.append(block, 0, file.gcount());
+    if (window.find(pattern) != std::string::npos) return true;
+  }
+  if (file.bad()) return MakeSystemError("read " + path, EIO);
+  return false;
+}
+
 }  // namespace
 
 Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
@@ -49,7 +64,7 @@ Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
                                                 data_directory, log_end.term, log_end.index);
   const bool is_restored = log_end.term == kInitialRaftTerm && ReadFileTimes(snapshot_path).ok();
   return MemberData{is_original ? MemberDataState::kOriginal : MemberDataState::kUnverified,
-                    log.modification_time_ns, log_end, is_restored};
+                    log_end, is_restored};
 }
 
 Result<std::string> ReadBackupRevision(const std::string& data_directory) {
@@ -60,6 +75,20 @@ Result<std::string> ReadBackupRevision(const std::string& data_directory) {
   if (!status.contains("revision"))
     return MakeError(EPROTO, "etcdctl printed no revision for path={}", path);
   return status["revision"].dump();
+}
+
+// The encoded time identifies the rollback. etcd stores values uncompressed, in its log until a
+// snapshot, and in its database from then on.
+Result<bool> HasRollbackRecord(const std::string& data_directory, const RollbackRecord& record) {
+  const ByteVector encoded = Encode(record.unix_time_ns);
+  const std::string_view pattern(reinterpret_cast<const char*>(encoded.data()), encoded.size());
+  SF_ASSIGN_OR_RETURN(std::vector<std::string> paths, ListLogFiles(data_directory + kLogPath));
+  paths.insert(paths.begin(), data_directory + "/member/snap/db");
+  for (const std::string& path : paths) {
+    SF_ASSIGN_OR_RETURN(const bool is_found, SearchFile(path, pattern));
+    if (is_found) return true;
+  }
+  return false;
 }
 
 Status StampMemberDirectory(const std::string& data_directory) {

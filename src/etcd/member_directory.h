@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "etcd/rollback_record.h"
 #include "protocol/meta_position_messages.h"
 
 namespace stripeflow {
@@ -21,7 +22,6 @@ inline constexpr std::uint64_t kInitialRaftTerm = 1;
 
 struct MemberData {
   MemberDataState state = MemberDataState::kEmpty;
-  std::int64_t last_write_unix_time_ns = 0;
   RaftPosition log_end;
   bool is_restored = false;     // By "etcdctl snapshot restore", and it has got no entry since.
   std::string backup_revision;  // From ReadBackupRevision, if it is restored.
@@ -32,6 +32,9 @@ Result<MemberData> InspectMemberDirectory(const std::string& data_directory);
 
 // Returns the revision of the database of a stopped member, in decimal. It reads the whole file.
 Result<std::string> ReadBackupRevision(const std::string& data_directory);
+
+// Whether a stopped member has received the rollback of `record`. It may read all of its files.
+Result<bool> HasRollbackRecord(const std::string& data_directory, const RollbackRecord& record);
 
 // Declares the present files the original ones. It creates the directory if necessary.
 Status StampMemberDirectory(const std::string& data_directory);

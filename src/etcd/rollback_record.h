@@ -23,7 +23,7 @@ struct RollbackRecord {
   std::uint64_t generation = 0;
   // Why etcd counts as rolled back. Empty if it does not.
   std::string description;
-  // When the last rollback was detected or accepted.
+  // When the last rollback was detected or accepted. It identifies it, and orders nothing.
   std::int64_t unix_time_ns = 0;
   SF_FIELDS(generation, description, unix_time_ns)
 };

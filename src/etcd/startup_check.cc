@@ -310,10 +310,9 @@ class StartupCheck {
   }
 
   Status CheckNotDiverged(const RollbackRecord& record) const {
-    if (data_.state != MemberDataState::kOriginal ||
-        record.unix_time_ns <= data_.last_write_unix_time_ns) {
-      return {};
-    }
+    if (data_.state != MemberDataState::kOriginal || record.unix_time_ns == 0) return {};
+    SF_ASSIGN_OR_RETURN(const bool has_record, HasRollbackRecord(member_.data_directory, record));
+    if (has_record) return {};
     return MakeError(EMEDIUMTYPE,
                      "the other members were rolled back while this one was stopped, so "
                      "data_directory={} may hold changes that they lack; see \"Rolled-back etcd\" "

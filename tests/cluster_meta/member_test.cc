@@ -328,6 +328,10 @@ TEST_F(EtcdMemberTest, AnOldDiskThatVotesIsNotServedAndTheCurrentMemberIsKept) {
   EXPECT_EQ(loop_->RunTask(meta->Call(lookup, loop_->Now() + 1s)).status().code(), ETIMEDOUT);
   EXPECT_FALSE(
       loop_->RunTask(meta->Call(ApplyStagedReplacementsRequest(), loop_->Now() + 1s)).ok());
+  // The member's clock was fast, so its log seems to be from after the rollback.
+  for (const auto& file :
+       std::filesystem::directory_iterator(cluster_.GetDataDirectory(Etcd(0)) + "/member/wal"))
+    std::filesystem::last_write_time(file, file.last_write_time() + 60min);
   cluster_.Start(Etcd(0));
   EXPECT_TRUE(WaitForMessage(Etcd(0), "may hold changes that they lack"));
   ASSERT_TRUE(WaitUntil([&] { return !cluster_.FindPid(Etcd(0)); }));
