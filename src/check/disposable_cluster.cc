@@ -63,6 +63,9 @@ Result<std::unique_ptr<DisposableCluster>> DisposableCluster::Create(const std::
   SF_RETURN_IF_ERROR(layout.settings.Resolve(*layout.server_count));
   SF_RETURN_IF_ERROR(CreateDirectory(path));
   std::unique_ptr<DisposableCluster> cluster(new DisposableCluster(path, std::move(executable)));
+  const std::string offsets_path = cluster->directory_.GetPath("clock-offsets");
+  SF_ASSIGN_OR_RETURN(cluster->clock_offsets_, MapClockOffsets(offsets_path, /*creates=*/true));
+  ::setenv(kClockOffsetsVariable, offsets_path.c_str(), /*replace=*/1);
   SF_RETURN_IF_ERROR(cluster->Launch(std::move(layout)));
   SF_RETURN_IF_ERROR(cluster->WaitUntilHealthy(timeout));
   return cluster;

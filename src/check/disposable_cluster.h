@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock_offsets.h"
 #include "check/relay.h"
 #include "cluster/cluster_monitor.h"
 #include "cluster/daemon.h"
@@ -26,6 +27,8 @@ class DisposableCluster {
   ~DisposableCluster();
 
   const ClusterDirectory& directory() const { return directory_; }
+  // They apply to every process that this one starts.
+  ClockOffsets& clock_offsets() const { return *clock_offsets_; }
 
   // Returns the path of a new mount.
   Result<std::string> AddMount();
@@ -73,6 +76,7 @@ class DisposableCluster {
 
   const ClusterDirectory directory_;
   const std::string executable_;
+  ClockOffsets* clock_offsets_ = nullptr;
   PortReservation ports_;
   std::vector<std::string> mount_paths_;
   std::mutex mutex_;

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "check/clock_faults.h"
 #include "check/disk_faults.h"
 #include "check/etcd_faults.h"
 #include "check/failover_faults.h"
@@ -171,6 +172,8 @@ constexpr std::array kFaults = std::to_array<Fault>({
      .is_exclusive = true},
     {"kill-client", kClient, SignalWorkerProcess<SIGKILL>},
     {"pause-client", kClient, SignalWorkerProcess<SIGSTOP>},
+    {"skew-clocks", kClock, SkewClocks},
+    {"step-clocks", kClock, StepClocks},
 });
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace stripeflow::check {
 
 // Faults of one group have common targets and run one at a time. Different groups overlap.
-enum class FaultGroup : std::uint8_t { kServer, kNetwork, kMetadata, kClient };
+enum class FaultGroup : std::uint8_t { kServer, kNetwork, kMetadata, kClient, kClock };
 
 struct Fault {
   const char* name;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/clock_offsets.h"
 #include "base/system_clock.h"
 
 namespace stripeflow {
@@ -155,7 +156,9 @@ void EpollLoop::Unwatch(int descriptor, WatchId id) {
 
 TimePoint EpollLoop::Now() const { return TimePoint(ReadClock(CLOCK_BOOTTIME)); }
 
-std::int64_t EpollLoop::GetUnixTimeNs() const { return ReadClock(CLOCK_REALTIME).count(); }
+std::int64_t EpollLoop::GetUnixTimeNs() const {
+  return ReadClock(CLOCK_REALTIME).count() + GetInjectedClockOffsetNs();
+}
 
 void EpollLoop::Defer(Callback callback) { deferred_.push_back(std::move(callback)); }
 

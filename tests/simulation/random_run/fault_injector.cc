@@ -20,6 +20,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& wo
   if (plan.moves_shards && random_.Draw(0.3)) faults_.Spawn(DrainUntil(WaitUntilStopped()));
   if (plan.loses_disks_in_turn) faults_.Spawn(LoseDisksInTurn());
   if (plan.damage == Damage::kDiskLoss) scope_.Spawn(WatchRepairs());
+  if (random_.Draw(0.5)) scope_.Spawn(StepClocks());
   scope_.Spawn(SuperviseServers());
 }
 

@@ -79,6 +79,8 @@ class FaultInjector {
   Task<> DrainServer() { return DrainUntil(WaitForOutageEnd()); }
   Task<> DrainUntil(Task<> wait);
   Task<> WaitUntilStopped();
+  // clock_faults.cc
+  Task<> StepClocks();
   // restore_fault.cc
   Task<> RestoreEtcd();
   // domain_faults.cc
