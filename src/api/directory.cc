@@ -21,12 +21,28 @@ bool IsNewlyDeleted(const Status& status, FileId id, FileId& deleted_id) {
   return status.code() == ESTALE && std::exchange(deleted_id, id) != id;
 }
 
-Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write) {
+// Returns a time after all that `info` and the servers have for `file`.
+Task<Result<std::int64_t>> LoadFileTimes(IoThread& thread, EngineFilePtr file,
+                                         const FileInfo& info) {
+  file->clock->ObserveRecord(info);
+  co_await thread.engine().LoadWriteTime(file);
+  co_return thread.engine().IssueFileTime(file);
+}
+
+// `found` is the reply that `handle` is from, if there is one.
+Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write,
+                      const CreateReply* found = nullptr) {
   auto state = std::make_shared<OpenFileState>();
   state->client = std::move(client);
   state->id = handle.id;
   state->can_write = can_write;
   SF_ASSIGN_OR_RETURN(state->file, ClientEngine::OpenFile(std::move(handle)));
+  if (found != nullptr && found->is_created) {
+    state->file->clock->ObserveRecord(found->file);
+  } else if (found != nullptr && can_write) {
+    SF_RETURN_IF_ERROR(state->client->Run<Result<std::int64_t>>(
+        [&](IoThread& thread) { return LoadFileTimes(thread, state->file, found->file); }));
+  }
   return File(std::move(state));
 }
 
@@ -127,7 +143,7 @@ Result<File> Directory::Open(std::string_view path, const OpenOptions& options) 
       return MakeError(EISDIR, "'{}' is a directory", path);
     SF_ASSIGN_OR_RETURN(
         File file, MakeFile(state_, {found.file.id, found.file.layout, state_->accepts_lost_size()},
-                            options.can_write));
+                            options.can_write, &found));
     Status status = options.truncates && !found.is_created ? file.Truncate(0) : Status();
     if (status.ok()) return file;
     if (!IsNewlyDeleted(status, found.file.id, deleted_id)) return status;
@@ -205,12 +221,18 @@ Result<FileInfo> Directory::LookUpSymlink(std::string_view path) const {
 Status Directory::SetAttributes(std::string_view path, const AttributeUpdate& update) const {
   for (FileId deleted_id = 0;;) {
     SF_ASSIGN_OR_RETURN(const FileInfo file, LookUp(path, /*follows_symlink=*/true));
-    const SetAttributesRequest request{.file = file.id,
-                                       .mode = update.mode,
-                                       .uid = update.uid,
-                                       .gid = update.gid,
-                                       .access_time_ns = update.access_time_ns,
-                                       .modification_time_ns = update.modification_time_ns};
+    SetAttributesRequest request{.file = file.id,
+                                 .mode = update.mode,
+                                 .uid = update.uid,
+                                 .gid = update.gid,
+                                 .access_time_ns = update.access_time_ns,
+                                 .modification_time_ns = update.modification_time_ns};
+    if (update.modification_time_ns && file.type == FileType::kRegular) {
+      SF_ASSIGN_OR_RETURN(const EngineFilePtr opened,
+                          ClientEngine::OpenFile({file.id, file.layout}));
+      const auto load = [&](IoThread& thread) { return LoadFileTimes(thread, opened, file); };
+      SF_ASSIGN_OR_RETURN(request.call_time_ns, state_->Run<Result<std::int64_t>>(load));
+    }
     const auto set = [&](IoThread& thread) {
       return thread.meta().SetAttributes(request, state_->GetDeadline());
     };

@@ -36,6 +36,15 @@ Task<Status> Call::RunWithinVersionLifetime(Task<Status> task,
       fmt::format("version_lifetime_ms={} exceeded", servers().GetSettings().version_lifetime_ms));
 }
 
+void Call::RecordWriteTime(std::int64_t time_ns) {
+  file_->write_time_ns = std::max(file_->write_time_ns, time_ns);
+  file_->clock->ObserveTime(time_ns);
+}
+
+std::int64_t Call::IssueFileTime() {
+  return file_->clock->IssueTime(engine_.meta.clock(), loop().Now());
+}
+
 void Call::RecordAck(ServerId server, const WriteAck& ack) {
   engine_.write_order.RecordAppends(file(), ack.appends);
   RecordModeChanges(*file_, ack.appends, loop().Now());

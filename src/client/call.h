@@ -9,6 +9,7 @@
 #include "client/connections/latency_estimate.h"
 #include "client/connections/server_pool.h"
 #include "client/engine.h"
+#include "client/file_clock.h"
 #include "client/size/notice_waiter.h"
 #include "client/write/staging.h"
 #include "client/write/write_batcher.h"
@@ -50,6 +51,8 @@ struct EngineFile {
   std::map<ServerId, RecordedAppend> recorded_appends;  // By home.
   // Optional, and shared between threads. See client/write/mode_change.h.
   std::shared_ptr<std::atomic<TimePoint>> mode_change_time;
+  // Shared by all EngineFiles of one open file.
+  std::shared_ptr<FileClock> clock = std::make_shared<FileClock>();
   TimePoint progress_time = TimePoint::min();  // When a call last finished one of several slices.
 };
 
@@ -92,7 +95,9 @@ class Call {
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
   std::uint64_t& hole_size() const { return file_->hole_size; }
-  std::int64_t& write_time_ns() const { return file_->write_time_ns; }
+  // Takes the write time that a server has logged.
+  void RecordWriteTime(std::int64_t time_ns);
+  std::int64_t IssueFileTime();
   std::uint64_t& read_end() const { return file_->read_end; }
   void RecordProgress() const { file_->progress_time = loop().Now(); }
   TimePoint deadline() const { return deadline_; }

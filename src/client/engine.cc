@@ -76,7 +76,8 @@ Result<EngineFilePtr> ClientEngine::OpenFile(FileHandle handle) {
 EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bool()> fence) {
   return std::make_shared<EngineFile>(EngineFile{.handle = file->handle,
                                                  .fence = std::move(fence),
-                                                 .mode_change_time = file->mode_change_time});
+                                                 .mode_change_time = file->mode_change_time,
+                                                 .clock = file->clock});
 }
 
 Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
@@ -152,6 +153,16 @@ std::optional<LeasedBytes> ClientEngine::ReadLeasedBytes(const EngineFilePtr& fi
 Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint deadline) {
   Call call(*context_, std::move(file), "size query", deadline);
   co_return co_await call.Run(RunGetSize(call));
+}
+
+Task<> ClientEngine::LoadWriteTime(EngineFilePtr file) {
+  // The caller may need none of the servers that are absent.
+  constexpr Duration kTimeout = 250ms;
+  std::ignore = co_await GetSize(std::move(file), context_->meta.loop().Now() + kTimeout);
+}
+
+std::int64_t ClientEngine::IssueFileTime(const EngineFilePtr& file) const {
+  return file->clock->IssueTime(context_->meta.clock(), context_->meta.loop().Now());
 }
 
 Task<Result<std::uint64_t>> ClientEngine::WatchSize(EngineFilePtr file, TimePoint deadline) {

@@ -153,6 +153,9 @@ class ClientEngine {
   // then counts as read, so the engine fetches further ahead.
   std::optional<LeasedBytes> ReadLeasedBytes(const EngineFilePtr& file, Extent extent);
   Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
+  // Lets the FileClock of `file` observe the write times of the servers that answer promptly.
+  Task<> LoadWriteTime(EngineFilePtr file);
+  std::int64_t IssueFileTime(const EngineFilePtr& file) const;
   // GetSize, which also has the handler called once for the next change of the size. The watch
   // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.
   Task<Result<std::uint64_t>> WatchSize(EngineFilePtr file, TimePoint deadline);

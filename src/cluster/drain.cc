@@ -105,7 +105,7 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::s
   if (originals.size() == kMaxOriginalCount) originals.erase(originals.begin());
   originals.push_back(request.original.id);
   request.origin = {revision, std::move(originals), copy.layout,
-                    plan.attributes.modification_time_ns, monitor.loop().GetUnixTimeNs()};
+                    plan.attributes.modification_time_ns, monitor.meta().clock().GetUnixTimeNs()};
   SF_RETURN_IF_ERROR(UpdateMigration(monitor, copy, MigrationState(0, request.origin)));
   SF_RETURN_IF_ERROR(UpdateMigration(monitor, request.original, seal, /*suspends_reads=*/true));
   return monitor.CallMeta(request, kMigrationCallTimeout).status();

@@ -253,10 +253,11 @@ struct TruncateRequest {
   Revision expected_fence_revision = 0;  // Read with `expected_revision`.
   // If not 0, the caller relies on its locks, and gets kSessionLostError once it has expired.
   SessionId lock_session = 0;
-  std::uint32_t uid = 0;  // The user for whose share of etcd the call counts.
+  std::uint32_t uid = 0;          // The user for whose share of etcd the call counts.
+  std::int64_t call_time_ns = 0;  // From the caller's FileClock.
   RequestId request_id;
   SF_FIELDS(file, expected_revision, size, versions, expected_fence_revision, lock_session, uid,
-            request_id)
+            call_time_ns, request_id)
 };
 
 struct DirectoryEntry {

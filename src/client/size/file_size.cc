@@ -27,7 +27,7 @@ Task<Result<SizeReply>> FetchSize(Call& call, ServerId server, Revision min_revi
   }
   // See ReportedSizes.
   call.known_size().Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);
-  call.write_time_ns() = std::max(call.write_time_ns(), reply.write_time_ns);
+  call.RecordWriteTime(reply.write_time_ns);
   call.buffered_end_offset() = std::max(call.buffered_end_offset(), reply.buffered_end_offset);
   co_return reply;
 }
@@ -221,6 +221,7 @@ Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size, std::uint3
   for (std::uint32_t write_hold_ms = 0;;) {
     SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call, write_hold_ms));
     SF_CO_RETURN_IF_ERROR(call.CheckFence());
+    request.call_time_ns = call.IssueFileTime();
     SF_CO_ASSIGN_OR_RETURN(const TruncateReply reply, co_await meta.Call(request, call.deadline()));
     const LastTruncate& last = reply.last_truncate;
     // Adopting another client's equal truncate lets thousands of ranks finish in two rounds.

@@ -25,7 +25,7 @@ class FragmentFlow final : public WriteFlow {
                       *share_->mark_end};
     }
     if (share_ != nullptr && share_->logs_write_time) {
-      message.write_time_ns = call().engine().meta.clock().GetUnixTimeNs();
+      message.write_time_ns = call().IssueFileTime();
     }
     return Transfer(message, slice_.start_time);
   }

@@ -88,7 +88,7 @@ class MirroredMarkWriter {
                         .marks = marks_,
                         .dependencies = {primary},
                         .domain_revision = domain_revision_,
-                        .write_time_ns = call_.engine().meta.clock().GetUnixTimeNs()};
+                        .write_time_ns = call_.IssueFileTime()};
     SF_CO_ASSIGN_OR_RETURN(const Dependency dependency,
                            co_await GetDependency(mirror, RetryPolicy::kOnlyBusy));
     request.dependencies.push_back(dependency);
@@ -111,9 +111,8 @@ Task<Status> WriteCopies(Call& call, std::vector<SizeMark> marks, ServerId prima
     MirroredMarkWriter writer(call, std::move(marks), primary);
     co_return co_await writer.Run();
   }
-  const MarkRequest request{.file = call.file(),
-                            .marks = std::move(marks),
-                            .write_time_ns = call.engine().meta.clock().GetUnixTimeNs()};
+  const MarkRequest request{
+      .file = call.file(), .marks = std::move(marks), .write_time_ns = call.IssueFileTime()};
   co_return co_await SendMark(call, primary, request, RetryPolicy::kAlways);
 }
 

@@ -6,7 +6,6 @@
 #include "meta/namespace/file_queries.h"
 #include "meta/namespace/path_resolver.h"
 #include "protocol/permissions.h"
-#include "protocol/write_time.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -61,7 +60,7 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   records_.Speculate(operation, {kFiles.GetKey(request.file)});
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
   SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
-  const std::int64_t now_ns = clock_.GetUnixTimeNs();
+  const std::int64_t now_ns = std::max(clock_.GetUnixTimeNs(), request.call_time_ns);
   const bool sets_permissions = request.mode || request.uid || request.gid;
   file.permission_version = std::max(file.permission_version, GetMinPermissionVersion(generation));
   if (sets_permissions && file.permission_version != request.expected_permission_version) {
@@ -85,7 +84,7 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   file.access_time_ns = request.access_time_ns.value_or(file.access_time_ns);
   if (request.modification_time_ns) {
     file.modification_time_ns = *request.modification_time_ns;
-    file.superseded_write_time_ns = std::min(request.call_time_ns, now_ns + kMaxClockSkewNs);
+    file.superseded_write_time_ns = std::max(file.superseded_write_time_ns, request.call_time_ns);
   }
   file.change_time_ns = now_ns;
   operation.Write(kFiles.GetKey(file.id), file);
@@ -116,7 +115,8 @@ Task<Result<TruncateReply>> FileAttributes::CommitTruncate(Operation& operation,
     co_return TruncateReply{false, file.last_truncate, fence_revision};
   }
   file.last_truncate = {kCommitRevision, request.expected_revision, request.size};
-  file.modification_time_ns = file.change_time_ns = clock_.GetUnixTimeNs();
+  file.modification_time_ns = file.change_time_ns =
+      std::max(request.call_time_ns, file.change_time_ns + 1);
   file.superseded_write_time_ns = 0;
   operation.Write(kFiles.GetKey(file.id), file);
   events_.Append(operation, {file.id, file.layout.servers, std::move(truncate)});
