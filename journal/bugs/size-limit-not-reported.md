@@ -5,12 +5,15 @@
 **Cause.** `generic_write_check_limits` refuses or shortens the write before FUSE sends a request, and the kernel discards an ignored signal.
 
 **Fix.** The library checks the results of `write`, `writev`, the `pwrite` family and the calls that copy (`splice` too) or set a size, and tells the mount.
-It checks a POSIX aio write before its submission, and the error flag of a C stream at `fclose`, `rewind` and `exit`.
-**Still open** for static programs and `--no-preload`: only tracing every process would show those. The library also misses libaio, io_uring,
-`truncate` by path, aio appends, and a stream that ends with `_exit` or whose flag `clearerr` or `freopen` has cleared.
-The results of libaio and io_uring arrive in rings that the program reads without a call to libc.
+It checks a POSIX aio or libaio write before its submission, and the error flag of a C stream before anything clears it and at `exit` or `_exit`.
+It reports a `truncate` by path to `run` itself, since closing a descriptor for the report would release the process's locks.
 
-**Cost.** A `getrlimit` call for each short write, aio write and `fclose`.
+**Limit.** Linux applies the limit in generic code, in the same way on ext4 and NFS, and the program gets its error or short count.
+No file system's server sees the call. So static programs, `--no-preload` and raw system calls could be checked only by
+[tracing every process](../calls-on-dead-mounts.md#options), and io_uring needs no system call at all. Enforcing the limit in the mount instead
+would need `run` to lift it, but `ulimit -f` sets the hard limit too.
 
-**Test.** `JobTest.AWriteBeyondTheFileSizeLimitFailsTheJob` and `OtherCallsBeyondTheFileSizeLimitFailTheJob`, which expect the failure without the library.
-`tests/known_issues/run_misses_asynchronous_write_beyond_limit.py` expects it for libaio and io_uring.
+**Cost, counted.** A `getrlimit` call for each short write, asynchronous submission, `fclose` and `_exit`. Under a limit, an asynchronous append also makes an `fstat`,
+whose size does not include the appends that are still queued.
+
+**Test.** `JobTest.AWriteBeyondTheFileSizeLimitFailsTheJob` and `OtherCallsBeyondTheFileSizeLimitFailTheJob`.

@@ -1,13 +1,13 @@
 #include "cli/job_monitor.h"
 
 #include <sys/prctl.h>
+#include <sys/random.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "base/text_file.h"
-#include "mount_protocol/mount_table.h"
 #include "mount_protocol/process_tree.h"
 #include "mount_protocol/shim_protocol.h"
 
@@ -47,8 +47,21 @@ bool MayBeOwnFailure(const JobMessage& message, int socket) {
   return ::poll(&event, 1, 0) != 0;
 }
 
-std::string DescribeDeadMount(const std::string& mount_point) {
-  return fmt::format("the mount on {} has exited", mount_point);
+// Returns nullopt if the call that the library reports was meant for another file system.
+std::optional<std::string> DescribeLibraryReport(const JobMessage& message,
+                                                 std::vector<MountEntry> mounts) {
+  const Result<std::vector<MountEntry>> current_mounts = ListMounts();
+  if (!current_mounts.ok()) return current_mounts.status().message();
+  mounts.insert(mounts.end(), current_mounts->begin(), current_mounts->end());
+  const std::string path = message.GetText();
+  for (const MountEntry& mount : mounts) {
+    if (!IsPathWithin(path, mount.mount_point) && mount.device != FormatDevice(message.device))
+      continue;
+    if (message.type == JobMessageType::kUnservedCall) return DescribeDeadMount(mount.mount_point);
+    return fmt::format("a truncate on {} exceeds the RLIMIT_FSIZE of its process",
+                       mount.mount_point);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -57,6 +70,7 @@ Status JobMonitor::Start(bool uses_write_behind) {
   SF_RETURN_IF_ERROR(InspectMounts());
   SF_ASSIGN_OR_RETURN(JobSocket socket, CreateJobListener(uses_write_behind));
   listener_ = std::move(socket.descriptor);
+  SF_RETURN_IF_ERROR(SetJobVariable(socket.name));
   // As a subreaper, this process stays an ancestor of the job's orphans.
   if (::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 || ::prctl(PR_SET_NAME, socket.name.c_str()) != 0) {
     return MakeSystemError("prctl");
@@ -75,6 +89,7 @@ Status JobMonitor::InspectMounts() {
                        "the PID namespace or the network namespace of the mount",
                        mount.mount_point);
     }
+    initial_mounts_.push_back(mount);
     const bool is_service_user = trusted_uids_.insert(mount.owner).second;
     if (is_service_user && !AreAllUsersMapped()) trusted_uids_.insert(kOverflowUid);
   }
@@ -87,6 +102,19 @@ Status JobMonitor::InspectMounts() {
     if (mount != mounts.end()) inherited_descriptors_[descriptor] = mount->mount_point;
   }
   return error ? MakeSystemError("list /proc/self/fd", error.value()) : Status();
+}
+
+Status JobMonitor::SetJobVariable(std::string_view job_name) {
+  if (::getentropy(&secret_, sizeof(secret_)) != 0) return MakeSystemError("getentropy");
+  std::string value = fmt::format("{} {}", secret_, job_name);
+  for (const MountEntry& mount : initial_mounts_) {
+    // The major number of a FUSE mount is 0.
+    const dev_t device = makedev(0, std::stoul(mount.device.substr(2)));
+    const std::string entry = fmt::format("\t{} {}", device, mount.mount_point);
+    if (entry.rfind('\t') == 0 && value.size() + entry.size() <= kMaxJobVariableSize)
+      value += entry;
+  }
+  return ::setenv(kJobVariable, value.c_str(), 1) == 0 ? Status() : MakeSystemError("setenv");
 }
 
 std::vector<pollfd> JobMonitor::GetEvents() const {
@@ -153,6 +181,9 @@ bool JobMonitor::ReceiveMessages(Connection& connection, std::vector<std::string
     }
     if (message.type == JobMessageType::kHello && trusted_uids_.contains(sender.uid)) {
       connection.mount_point = message.GetText();
+    } else if (!connection.mount_point && message.secret == secret_) {
+      if (auto cause = DescribeLibraryReport(message, initial_mounts_)) failures.push_back(*cause);
+      return false;
     } else if (!connection.mount_point || message.type == JobMessageType::kGoodbye) {
       return false;
     } else if (message.type == JobMessageType::kUnattributedFailure) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "mount_protocol/job.h"
+#include "mount_protocol/mount_table.h"
 
 namespace stripeflow {
 
@@ -14,7 +15,7 @@ namespace stripeflow {
 // mount_protocol/job.h.
 class JobMonitor {
  public:
-  // Fails if a mount could not find the job.
+  // Sets kJobVariable. Fails if a mount could not find the job.
   Status Start(bool uses_write_behind);
 
   // ReceiveFailures has work when one of these is ready.
@@ -31,11 +32,14 @@ class JobMonitor {
   };
 
   Status InspectMounts();
+  Status SetJobVariable(std::string_view job_name);
   // Returns false if the connection has ended.
   bool ReceiveMessages(Connection& connection, std::vector<std::string>& failures) const;
   void ReceiveFromConnections(std::vector<std::string>& failures);
 
   FileDescriptor listener_;
+  std::uint64_t secret_ = 0;
+  std::vector<MountEntry> initial_mounts_;  // Those that the job may use.
   std::set<uid_t> trusted_uids_;
   // The mount points of the descriptors that the job inherits. No open announces their use.
   std::map<int, std::string> inherited_descriptors_;

@@ -5,11 +5,14 @@
 
 #include <array>
 #include <filesystem>
+#include <functional>
 
 #include "fuse/connection/handshake.h"
 #include "fuse/connection/hidden_directory.h"
 #include "fuse/connection/request_rejecter.h"
+#include "fuse/jobs/dead_mount_report.h"
 #include "fuse/operations/operation_table.h"
+#include "mount_protocol/mount_table.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -33,6 +36,13 @@ std::string FormatKernelOptions(const MountOptions& options) {
   return fmt::format("fsname={},subtype=stripeflow,default_permissions,noatime{}{}",
                      FormatMountSource(), options.allows_other_users ? ",allow_other" : "",
                      options.is_read_only ? ",ro" : "");
+}
+
+// `umount -f` aborts the connection of a mount that is in use, but leaves it mounted.
+bool HasBeenUnmounted(const KernelConnection& connection) {
+  const Result<std::vector<MountEntry>> mounts = ListMounts();
+  return IsAborted(connection.descriptor) && mounts.ok() &&
+         std::ranges::count(*mounts, FormatDevice(connection.device), &MountEntry::device) == 0;
 }
 
 }  // namespace
@@ -62,8 +72,8 @@ Mount::Mount(EventLoop& loop, MountOptions options)
 
 Mount::~Mount() {
   jobs_.Stop();
-  // The file system is still in use, and its calls now fail without reaching a shard.
-  if (!IsAborted(connection_.descriptor)) jobs_.ReportStop();
+  // From now on, calls fail without reaching a shard.
+  HasBeenUnmounted(connection_) ? jobs_.ReportUnmount() : jobs_.ReportStop();
   reader_.reset();
   if (backing_) backing_->StopReading();
   // Shards post to each other, so all must stop before any is destroyed.
@@ -122,7 +132,10 @@ Status Mount::MountSession() {
   SF_ASSIGN_OR_RETURN(const dev_t device, ReadDeviceNumber(options_.mount_point));
   connection_ = {fuse_session_fd(session_.get()), device, mount_point / GetHiddenDirectoryName(),
                  kernel.flush_takes_lock, kernel.has_shared_mappings};
-  abort_process_.emplace(connection_.device);
+  abort_process_.emplace(
+      connection_.device,
+      DeadMountService{connection_.descriptor, buffers_->buffer_size(),
+                       std::bind_front(ReportCallOnDeadMount, options_.mount_point)});
   const Status status =
       backing.ok() ? (*backing)->Start(connection_.descriptor, *buffers_) : backing.status();
   if (status.ok()) {
@@ -137,6 +150,7 @@ Status Mount::MountSession() {
 
 void Mount::RunHousekeeping() {
   buffers_->Trim();
+  jobs_.ForgetThreads();
   shared_buffers_.RemoveUnused();
   directories_.RemoveExpired(clock_.Now());
   hints_.RemoveExpired(clock_.Now());

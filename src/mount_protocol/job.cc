@@ -56,6 +56,10 @@ std::string JobMessage::GetText() const {
   return {text.data(), ::strnlen(text.data(), text.size())};
 }
 
+std::string DescribeDeadMount(std::string_view mount_point) {
+  return fmt::format("the mount on {} has exited", mount_point);
+}
+
 bool IsJobName(std::string_view name) {
   return name.size() == kNamePrefix.size() + 1 + kSuffixSize && name.starts_with(kNamePrefix) &&
          (name[kNamePrefix.size()] == kDefaultSeparator || UsesWriteBehind(name));

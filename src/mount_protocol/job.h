@@ -3,8 +3,6 @@
 #include <sys/socket.h>
 #include <sys/types.h>
 
-#include <array>
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,35 +10,18 @@
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
+#include "mount_protocol/job_message.h"
 
 // A job is a `stripeflow run` process and its descendants. That process has a *job name* as its
 // command name, and listens on the abstract socket of that name. So a mount finds a caller's jobs
 // in /proc/PID/status, which needs neither ptrace access nor a lock that the caller can hold.
 //
-// A mount connects before it opens the job's first file. A connection that ends without kGoodbye
+// A mount connects before it serves the job's first call. A connection that ends without kGoodbye
 // shows that the mount has died. When the command has exited, `run` shuts its side down and waits
 // for kGoodbye.
 namespace stripeflow {
 
-enum class JobMessageType : std::uint64_t {
-  kHello,
-  kFailure,
-  // The mount cannot see the caller, which has `file_id` open and waits until the job has closed
-  // the connection, or the mount has.
-  kUnattributedFailure,
-  kGoodbye,
-};
-
-struct JobMessage {
-  // Truncates `text`.
-  static JobMessage Create(JobMessageType type, std::string_view text = {});
-  std::string GetText() const;
-
-  JobMessageType type = JobMessageType::kHello;
-  std::uint64_t device = 0;
-  std::uint64_t file_id = 0;
-  std::array<char, 1024> text{};  // The mount point for kHello, or the cause of a failure.
-};
+std::string DescribeDeadMount(std::string_view mount_point);
 
 bool IsJobName(std::string_view name);
 bool UsesWriteBehind(std::string_view job_name);

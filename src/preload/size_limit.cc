@@ -2,12 +2,15 @@
 
 #include <aio.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <stdio_ext.h>
 #include <sys/resource.h>
 #include <sys/sendfile.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <span>
 #include <utility>
 
@@ -42,27 +45,53 @@ void ReportIfLimited(int descriptor) {
   if (IsLimited(descriptor)) SendIoctl(descriptor, kReportSizeLimitIoctl);
 }
 
-// The program may never ask for the result, so this predicts it before the submission.
-void CheckAioWrite(const aiocb& block) {
+// The program may never ask for the result of an asynchronous write, so this predicts it.
+void CheckAsynchronousWrite(int descriptor, off_t offset, std::size_t size, bool is_append) {
   const ErrnoGuard errno_guard;
-  if (block.aio_nbytes == 0 || block.aio_offset < 0) return;
-  if (block.aio_offset + block.aio_nbytes <= GetSizeLimit()) return;
-  const long flags = ::syscall(SYS_fcntl, block.aio_fildes, F_GETFL);
-  if ((flags & O_APPEND) == 0) ReportIfLimited(block.aio_fildes);
+  if (size == 0 || offset < 0 || !IsLimited(descriptor)) return;
+  if (is_append || (::syscall(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0) {
+    struct stat attributes {};
+    ::fstat(descriptor, &attributes);
+    offset = attributes.st_size;
+  }
+  if (offset + size > GetSizeLimit()) SendIoctl(descriptor, kReportSizeLimitIoctl);
 }
 
-// `exit` flushes the open streams after it has run the destructors.
-[[gnu::destructor]] void CheckOpenStreams() {
+void CheckAioWrite(const aiocb& block) {
+  CheckAsynchronousWrite(block.aio_fildes, block.aio_offset, block.aio_nbytes, /*is_append=*/false);
+}
+
+void CheckLibaioBlock(const iocb& block) {
+  std::size_t size = block.aio_lio_opcode == IOCB_CMD_PWRITE ? block.aio_nbytes : 0;
+  if (block.aio_lio_opcode == IOCB_CMD_PWRITEV) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the kernel's interface has integer addresses.
+    const std::span buffers(reinterpret_cast<const iovec*>(block.aio_buf), block.aio_nbytes);
+    for (const iovec& buffer : buffers) size += buffer.iov_len;
+  }
+  CheckAsynchronousWrite(static_cast<int>(block.aio_fildes), block.aio_offset, size,
+                         (block.aio_rw_flags & RWF_APPEND) != 0);
+}
+
+void CheckErrorFlag(FILE* stream) {
+  if (::ferror_unlocked(stream) != 0 && ::__fwritable(stream) != 0 && stream->_fileno >= 0)
+    ReportIfLimited(stream->_fileno);
+}
+
+template <typename Check>
+void CheckOpenStreams(Check check) {
   if (GetSizeLimit() == RLIM_INFINITY) return;
   _IO_list_lock();
   for (FILE* stream = _IO_list_all; stream != nullptr; stream = stream->_chain) {
     // A thread that waits for input holds the lock of its stream.
     if (::ftrylockfile(stream) != 0) continue;
-    CheckStream(stream);
+    check(stream);
     ::funlockfile(stream);
   }
   _IO_list_unlock();
 }
+
+// `exit` flushes the open streams after it has run the destructors.
+[[gnu::destructor]] void CheckStreamsAtExit() { CheckOpenStreams(CheckStream); }
 
 template <typename T>
 T CheckError(int descriptor, T result) {
@@ -82,7 +111,7 @@ ssize_t CheckWriteResult(int descriptor, std::size_t size, ssize_t result) {
 int CheckStream(FILE* stream) {
   if (::__fwritable(stream) == 0 || stream->_fileno < 0 || !IsLimited(stream->_fileno)) return 0;
   const int result = ::__fpending(stream) != 0 ? std::fflush(stream) : 0;
-  if (std::ferror(stream) != 0) ReportIfLimited(stream->_fileno);
+  CheckErrorFlag(stream);
   return result;
 }
 
@@ -142,7 +171,37 @@ int lio_listio(int mode, aiocb* const* blocks, int count, sigevent* event) noexc
   return SF_NEXT(lio_listio)(mode, blocks, count, event);
 }
 
-// It clears the error flag.
+// libaio's function is only this system call, and a library that dlopen has loaded may not be
+// visible to SF_NEXT.
+// NOLINTNEXTLINE(readability-identifier-naming)
+int io_submit(aio_context_t context, long count, iocb** blocks) {
+  const ErrnoGuard errno_guard;
+  if (count > 0 && GetSizeLimit() != RLIM_INFINITY) {
+    for (const iocb* block : std::span(blocks, count)) CheckLibaioBlock(*block);
+  }
+  const long result = ::syscall(SYS_io_submit, context, count, blocks);
+  return result < 0 ? -errno : static_cast<int>(result);
+}
+
+void _exit(int status) {
+  CheckOpenStreams(CheckErrorFlag);
+  SF_NEXT(_exit)(status);
+  __builtin_unreachable();
+}
+
+void _Exit(int status) noexcept { _exit(status); }
+
+// These three clear the error flag.
+void clearerr(FILE* stream) noexcept {
+  CheckErrorFlag(stream);
+  SF_NEXT(clearerr)(stream);
+}
+
+void clearerr_unlocked(FILE* stream) noexcept {
+  CheckErrorFlag(stream);
+  SF_NEXT(clearerr_unlocked)(stream);
+}
+
 void rewind(FILE* stream) {
   CheckStream(stream);
   SF_NEXT(rewind)(stream);

@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/mount.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 #include <tuple>
 
@@ -20,6 +22,11 @@ namespace {
 constexpr int kParentDeathSignal = SIGPWR;
 // A blocking poll would wake the process for each request.
 constexpr timespec kWatchInterval{.tv_nsec = 500'000'000};
+constexpr std::chrono::seconds kParentExitTimeout{2};
+constexpr int kParentPollIntervalMs = 10;
+// The child's descriptors.
+constexpr int kAbortFile = 0;
+constexpr int kFuseDevice = 1;
 
 FileDescriptor OpenAbortFile(dev_t device) {
   FileDescriptor directory(::open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
@@ -35,31 +42,71 @@ FileDescriptor OpenAbortFile(dev_t device) {
   return FileDescriptor(::openat(directory.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
 }
 
-[[noreturn]] void AbortAfterParentDeath(pid_t parent_id, int abort_file, int watched_descriptor) {
+// Closing a device fails only the requests that were read from it, unless it is the last one.
+FileDescriptor CloneDevice(int fuse_descriptor) {
+  FileDescriptor clone(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (::ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &fuse_descriptor) != 0) return {};
+  return clone;
+}
+
+// Returns like fork. The child keeps only the given descriptors, which may be -1.
+pid_t StartChild(int abort_file, int fuse_descriptor) {
+  const pid_t process_id = ::fork();
+  if (process_id != 0) return process_id;
   sigset_t signals;
   ::sigfillset(&signals);
   ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   ::prctl(PR_SET_NAME, "sf-fuse-abort");
   ::prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
-  // It must not keep its own FUSE device open.
-  if (::dup2(abort_file, 0) != 0) ::_exit(1);
-  const bool is_watching = ::dup2(watched_descriptor, 1) == 1;
-  if (::syscall(SYS_close_range, is_watching ? 2 : 1, ~0U, 0) != 0) ::_exit(1);
+  if (::dup2(abort_file, kAbortFile) < 0) ::close(kAbortFile);
+  if (::dup2(fuse_descriptor, kFuseDevice) < 0) ::close(kFuseDevice);
+  // It must not keep the mount's own FUSE device open, nor its working directory in use.
+  if (::syscall(SYS_close_range, kFuseDevice + 1, ~0U, 0) != 0 || ::chdir("/") != 0) ::_exit(1);
+  return 0;
+}
+
+void WaitForParentDeath(pid_t parent_id, bool returns_after_abort) {
+  sigset_t signals;
   ::sigemptyset(&signals);
   ::sigaddset(&signals, kParentDeathSignal);
-  while (::getppid() == parent_id && !(is_watching && IsAborted(1))) {
-    if (::sigtimedwait(&signals, nullptr, is_watching ? &kWatchInterval : nullptr) >= 0) break;
+  while (::getppid() == parent_id && !(returns_after_abort && IsAborted(kFuseDevice))) {
+    if (::sigtimedwait(&signals, nullptr, returns_after_abort ? &kWatchInterval : nullptr) >= 0)
+      break;
   }
-  ::_exit(::write(0, "1", 1) == 1 ? 0 : 1);
 }
+
+void ServeDeadMount(pid_t parent_id, const DeadMountService& service) {
+  ByteVector buffer(service.buffer_size);
+  const auto deadline = std::chrono::steady_clock::now() + kParentExitTimeout;
+  for (int timeout_ms = 0; RejectNextRequest(kFuseDevice, buffer, timeout_ms, service.observer);) {
+    const bool has_parent = ::getppid() == parent_id;
+    if (has_parent && std::chrono::steady_clock::now() > deadline) return;
+    timeout_ms = has_parent ? kParentPollIntervalMs : -1;
+  }
+}
+
+[[noreturn]] void AbortAndExit() { ::_exit(::write(kAbortFile, "1", 1) == 1 ? 0 : 1); }
 
 }  // namespace
 
 AbortProcess::AbortProcess(dev_t device, int watched_descriptor)
     : abort_file_(OpenAbortFile(device)) {
   const pid_t parent_id = ::getpid();
-  if (abort_file_.is_valid()) process_id_ = ::fork();
-  if (process_id_ == 0) AbortAfterParentDeath(parent_id, abort_file_.get(), watched_descriptor);
+  if (abort_file_.is_valid()) process_id_ = StartChild(abort_file_.get(), watched_descriptor);
+  if (process_id_ != 0) return;
+  WaitForParentDeath(parent_id, /*returns_after_abort=*/true);
+  AbortAndExit();
+}
+
+AbortProcess::AbortProcess(dev_t device, const DeadMountService& service)
+    : abort_file_(OpenAbortFile(device)) {
+  const pid_t parent_id = ::getpid();
+  const FileDescriptor clone = CloneDevice(service.fuse_descriptor);
+  process_id_ = StartChild(abort_file_.get(), clone.get());
+  if (process_id_ != 0) return;
+  WaitForParentDeath(parent_id, /*returns_after_abort=*/false);
+  ServeDeadMount(parent_id, service);
+  AbortAndExit();
 }
 
 AbortProcess::~AbortProcess() {

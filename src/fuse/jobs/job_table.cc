@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <filesystem>
@@ -141,6 +142,16 @@ Result<JobSettings> JobTable::FindJobs(const fuse_ctx& caller) {
   return JobSettings{.connections = std::move(jobs), .is_ambiguous = true};
 }
 
+bool JobTable::RecordThread(pid_t thread_id) {
+  const std::scoped_lock lock(thread_mutex_);
+  return recent_thread_ids_.insert(thread_id).second;
+}
+
+void JobTable::ForgetThreads() {
+  const std::scoped_lock lock(thread_mutex_);
+  recent_thread_ids_.clear();
+}
+
 Status JobTable::ReportFailure(const JobFailure& failure) {
   const JobMessage message = JobMessage::Create(JobMessageType::kFailure, failure.description);
   for (const ConnectionPtr& job : failure.opener_jobs) job->Send(message);
@@ -157,17 +168,23 @@ Status JobTable::ReportFailure(const JobFailure& failure) {
   return {};
 }
 
-void JobTable::ReportStop() {
+void JobTable::ReportStop(const std::vector<Ancestor>& exempt_processes) {
   const std::string text = fmt::format("the mount on {} stopped during the job", hello_.GetText());
   const std::scoped_lock lock(mutex_);
   for (const auto& [name, job] : known_jobs_) {
+    if (std::ranges::count(exempt_processes, name, &Ancestor::name) != 0) continue;
     if (stop_reported_job_names_.insert(name).second)
       job->Send(JobMessage::Create(JobMessageType::kFailure, text));
   }
 }
 
+void JobTable::ReportUnmount() {
+  const Result<std::vector<Ancestor>> ancestors = ListVisibleAncestors(::getpid());
+  ReportStop(ancestors.ok() ? *ancestors : std::vector<Ancestor>());
+}
+
 Status JobTable::SendHello(const JobConnection& job) const {
-  if (!WatchOnce(epoll_, job.descriptor()) || !job.Send(hello_)) {
+  if ((epoll_.is_valid() && !WatchOnce(epoll_, job.descriptor())) || !job.Send(hello_)) {
     return MakeSystemError("send to its socket");
   }
   return {};

@@ -86,10 +86,16 @@ class JobTable {
 
   // Fails if `caller` may be in a job that could not be told of a failure.
   Result<JobSettings> FindJobs(const fuse_ctx& caller);
+  // Returns true once for each thread between two calls of ForgetThreads. It does not block.
+  bool RecordThread(pid_t thread_id);
+  // Call it periodically, since thread ids are reused.
+  void ForgetThreads();
   // Call it before the reply, so that the job cannot end first.
   Status ReportFailure(const JobFailure& failure);
   // Fails each job that is known to use the mount, once.
-  void ReportStop();
+  void ReportStop(const std::vector<Ancestor>& exempt_processes = {});
+  // The same after an ordinary unmount, but not for the jobs that have started this process.
+  void ReportUnmount();
 
  private:
   using ConnectionPtr = std::shared_ptr<const JobConnection>;
@@ -111,7 +117,9 @@ class JobTable {
   std::map<std::string, ConnectionPtr> known_jobs_;
   std::map<std::string, std::weak_ptr<const JobConnection>> candidate_jobs_;
   std::set<std::string> stop_reported_job_names_;
-  FileDescriptor epoll_;
+  std::mutex thread_mutex_;
+  std::set<pid_t> recent_thread_ids_;
+  FileDescriptor epoll_;  // Invalid before Start.
   FileDescriptor stop_event_;
   std::jthread thread_;
 };

@@ -37,6 +37,12 @@ Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request) {
   co_return co_await RunOnExecutor(shard.loop(), shard.job_executor(), find);
 }
 
+bool MayStartJob(Shard& shard, const Request& request) {
+  // Other calls follow an open, or use a descriptor that `run` has inherited.
+  return request.io_call() && request.io_call()->kind == IoCallKind::kMetadata &&
+         request.caller().pid != 0 && shard.mount().jobs().RecordThread(request.caller().pid);
+}
+
 bool IsJobFailure(const Request& request, const Status& status) {
   if (status.ok() || !request.io_call()) return false;
   const int error = ToErrno(status);
@@ -89,7 +95,7 @@ void ReportStopToJobs(Shard& shard) {
 
 void ReportCancelledRequest(Shard& shard, const Request& request) {
   if (!request.is_pending() || !request.io_call() || IsMountThread(request.caller().pid)) return;
-  // This connects to a job that has opened no file yet.
+  // This connects to a job whose first call this is.
   std::ignore = shard.mount().jobs().FindJobs(request.caller());
   // After an abort of the connection the caller may have exited, so its job is unknown.
   shard.mount().jobs().ReportStop();

@@ -4,8 +4,10 @@
 
 namespace stripeflow::mount {
 
-// Returns the jobs of the caller of an open.
+// Returns the jobs of the caller of `request`, and connects to them.
 Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request);
+// Whether `request` may be the first of its job, which must learn of the mount's death from now on.
+bool MayStartJob(Shard& shard, const Request& request);
 
 // Whether `status`, as the result of `request`, makes the caller's jobs fail.
 bool IsJobFailure(const Request& request, const Status& status);

@@ -1,6 +1,6 @@
 // `run` exits with 0 only if no call of its job has failed, and passes signals on unchanged.
 
-#include <gtest/gtest-spi.h>
+#include <sys/syscall.h>
 
 #include "mount/programs/program_fixture.h"
 #include "mount/support/asynchronous_io.h"
@@ -17,6 +17,10 @@ class JobTest : public ProgramFixture {
   }
   Arguments GetMountArguments() const override { return {"--timeout", "4s"}; }
 
+  // Only the library can report a call that the kernel refuses without a request to the mount.
+  static int GetSizeLimitStatus() {
+    return GetParam() == Interface::kPreload ? kIoFailureStatus : 0;
+  }
   pid_t GetServerPid() { return cluster().FindPid(Server(0)).value(); }
 };
 
@@ -245,13 +249,7 @@ except OSError: pass')sh",
   EXPECT_EQ(run_call("write(file, bytes(2))"), 0);
   for (const char* call :
        {"write(file, bytes(3))", "pwrite(file, bytes(1), 2)", "ftruncate(file, 3)"}) {
-    const int exit_status = run_call(call);
-    if (GetParam() == Interface::kPreload) {
-      EXPECT_EQ(exit_status, kIoFailureStatus) << call;
-    } else {
-      // Known bug: the kernel refuses the call without a request to the mount.
-      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, kIoFailureStatus), "Which is: 0");
-    }
+    EXPECT_EQ(run_call(call), GetSizeLimitStatus()) << call;
   }
 }
 
@@ -259,16 +257,23 @@ TEST_P(JobTest, OtherCallsBeyondTheFileSizeLimitFailTheJob) {
   // Each statement makes the file `size` bytes long.
   const auto run_statement = [&](const char* statement, int size) {
     return RunScript(fmt::format(R"sh($RUN -- prlimit --fsize=2 python3 -c '
-import contextlib, ctypes as C, os, struct
+import contextlib, ctypes as C, fcntl, os, struct
 libc, size = C.CDLL(None), {}
 libc.fdopen.restype = C.c_void_p
 file = os.open("{}", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
 stream, data = C.c_void_p(libc.fdopen(file, b"w")), C.create_string_buffer(b"x" * size)
 block = C.create_string_buffer(struct.pack("iiiPN", file, 1, 0, C.addressof(data), size), 256)
 blocks = (C.c_void_p * 1)(C.addressof(block))
+context = C.c_long()
+libaio_block = C.create_string_buffer(struct.pack("16xH2xIPN24x", 1, file, C.addressof(data), size))
+def submit_with_libaio():
+    assert libc.syscall({}, 1, C.byref(context)) == 0
+    arguments = context, C.c_long(1), C.byref(C.pointer(libaio_block))
+    has_library = hasattr(libc, "io_submit")
+    assert (libc.io_submit(*arguments) if has_library else libc.syscall({}, *arguments)) == 1
 with contextlib.suppress(OSError):
     {}')sh",
-                                 size, GetPath("file"), statement))
+                                 size, GetPath("file"), SYS_io_setup, SYS_io_submit, statement))
         .exit_status;
   };
   for (const char* statement :
@@ -276,18 +281,19 @@ with contextlib.suppress(OSError):
         "libc.fputs(data, stream); libc.rewind(stream)", "libc.fputs(data, stream)",
         "libc.aio_write64(block); libc.aio_suspend(blocks, 1, None)",
         "libc.lio_listio(0, blocks, 1, None)", "os.writev(file, [bytes(1)] * size)",
-        "os.posix_fallocate(file, 0, size)",
+        "os.posix_fallocate(file, 0, size)", "submit_with_libaio()",
+        R"(os.truncate("/dev/fd/%d" % file, size))",
+        "libc.fputs(data, stream); libc.fflush(stream); libc.clearerr(stream)",
+        "libc.fputs(data, stream); libc.fflush(stream); os._exit(0)",
+        R"(libc.fputs(data, stream); libc.freopen(b"/dev/null", b"w", stream))",
+        "os.write(file, bytes(size - 1)); fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND); "
+        R"(struct.pack_into("iiiPN", block, 0, file, 1, 0, C.addressof(data), 1); )"
+        "libc.lio_listio(0, blocks, 1, None)",
         "pipe = os.pipe(); os.write(pipe[1], data); "
         "libc.splice(pipe[0], None, file, C.byref(C.c_long(size - 1)), 1, 0)"}) {
     SCOPED_TRACE(statement);
     EXPECT_EQ(run_statement(statement, 2), 0);
-    const int exit_status = run_statement(statement, 3);
-    if (GetParam() == Interface::kPreload) {
-      EXPECT_EQ(exit_status, kIoFailureStatus);
-    } else {
-      // Known bug: the kernel refuses the call without a request to the mount.
-      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, kIoFailureStatus), "Which is: 0");
-    }
+    EXPECT_EQ(run_statement(statement, 3), GetSizeLimitStatus());
   }
 }
 

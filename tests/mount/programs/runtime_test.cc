@@ -46,7 +46,8 @@ END
 TEST_P(RuntimeTest, RunSetsNoVariableThatChangesIo) {
   const CommandResult result = RunScript(
       "env -i $RUN -- /usr/bin/env | grep -vE '^(LD_PRELOAD|ASAN_OPTIONS)=' | cut -d= -f1");
-  EXPECT_EQ(result.output, "OMPI_MCA_orte_fork_agent\nPRTE_MCA_odls_base_exec_agent\n");
+  EXPECT_EQ(result.output,
+            "STRIPEFLOW_JOB\nOMPI_MCA_orte_fork_agent\nPRTE_MCA_odls_base_exec_agent\n");
 }
 
 TEST_P(RuntimeTest, OpenMpi4And5StartTheirRanksUnderRun) {
