@@ -9,8 +9,10 @@ The next lookup did not correct it, since the mount makes the kernel discard rep
 
 **Fix:** Once the mount has removed one of several names of a file, it refreshes the inode before each such lookup reply.
 
-**Still open** for a `link` whose lookup precedes the end of another thread's `unlink` of that file. The mount would have to discard all replies for the file until the kernel has processed the removal.
+That left a `link` whose lookup precedes the end of another thread's `unlink`. So from the start of a removal until the kernel has processed its reply,
+lookup replies for that file have one more link, and the kernel discards `getattr` replies, whose callers still get the true count.
+For a thread in another PID namespace, the mount cannot see that end, and allows 2 s.
 
-**Cost:** Those lookups make a few more local requests. Not measured.
+**Cost:** Those lookups make a few more local requests, and the removal of one of several names reads `/proc` after its reply. Not measured.
 
-**Test:** `LinkTest.AnOpenFileCanBeLinkedAfterTheRemovalOfAnotherName`. `AFileCanBeLinkedDuringTheRemovalOfAnotherName` expects the failure.
+**Test:** `LinkTest.AnOpenFileCanBeLinkedAfterTheRemovalOfAnotherName` and `AFileCanBeLinkedDuringTheRemovalOfAnotherName`.

@@ -15,6 +15,7 @@
 #include "fuse/mount_options.h"
 #include "fuse/names/kernel_directories.h"
 #include "fuse/names/namespace_hints.h"
+#include "fuse/names/removal_table.h"
 #include "fuse/names/retry_table.h"
 #include "fuse/pages/mapping_registry.h"
 #include "fuse/shard.h"
@@ -49,6 +50,7 @@ class Mount {
   MappingRegistry& mapping_registry() { return mapping_registry_; }
   NamespaceHints& hints() { return hints_; }
   KernelDirectories& kernel_directories() { return kernel_directories_; }
+  RemovalTable& removals() { return removals_; }
   RetryTable& retries() { return retries_; }
   RingDetector& rings() { return rings_; }
   RequestBufferPool& buffers() { return *buffers_; }
@@ -69,6 +71,7 @@ class Mount {
   DirectoryPermissions directories_;
   NamespaceHints hints_;
   KernelDirectories kernel_directories_;
+  RemovalTable removals_;
   RetryTable retries_;
   RingDetector rings_;
   QuotaTable quotas_;

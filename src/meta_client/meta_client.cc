@@ -129,7 +129,7 @@ Task<Result<EntryVersion>> MetaClient::ReadEntryVersion(PathReference path, Time
 }
 
 Task<Result<RemoveReply>> MetaClient::Remove(RemoveRequest request, TimePoint deadline,
-                                             FileId* unlinked_file) {
+                                             std::atomic<FileId>* unlinked_file) {
   for (bool has_version = request.expected.file != 0;; has_version = false) {
     if (!has_version) {
       SF_CO_ASSIGN_OR_RETURN(request.expected, co_await ReadEntryVersion(request.path, deadline));
@@ -141,7 +141,7 @@ Task<Result<RemoveReply>> MetaClient::Remove(RemoveRequest request, TimePoint de
 }
 
 Task<Result<RemoveReply>> MetaClient::Rename(RenameRequest request, TimePoint deadline,
-                                             FileId* unlinked_file) {
+                                             std::atomic<FileId>* unlinked_file) {
   while (true) {
     Task<Result<EntryVersion>> target = ReadEntryVersion(request.target, deadline);
     target.Start();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -50,9 +51,9 @@ class MetaClient {
   // first tries `expected`, if that is set. `unlinked_file`, unless null, gets the file that the
   // latest request may unlink, or 0, also if the call fails or is cancelled.
   Task<Result<RemoveReply>> Remove(RemoveRequest request, TimePoint deadline,
-                                   FileId* unlinked_file = nullptr);
+                                   std::atomic<FileId>* unlinked_file = nullptr);
   Task<Result<RemoveReply>> Rename(RenameRequest request, TimePoint deadline,
-                                   FileId* unlinked_file = nullptr);
+                                   std::atomic<FileId>* unlinked_file = nullptr);
   Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request, TimePoint deadline);
   Task<Result<RegisterReply>> Register(RegisterRequest request, TimePoint deadline);
 

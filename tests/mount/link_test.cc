@@ -83,23 +83,31 @@ TEST_F(LinkTest, AnOpenFileCanBeLinkedAfterTheRemovalOfAnotherName) {
   }
 }
 
-// A known bug: see journal/bugs/link-of-existing-file-fails.md.
 TEST_F(LinkTest, AFileCanBeLinkedDuringTheRemovalOfAnotherName) {
-  WriteWholeFile(GetPath("file"), "");
-  std::atomic<int> error = 0;
-  const auto repeat_link = [&](const std::string& target) {
-    for (int index = 0; index < 200 && error == 0; ++index) {
-      if (::link(GetPath("file").c_str(), target.c_str()) != 0) error = errno;
-      ::unlink(target.c_str());
+  WriteWholeFile(GetPath("closed"), "");
+  const FileDescriptor file = OpenFile(GetPath("open"));
+  fs::create_symlink("closed", GetPath("symlink"));
+  const auto repeat_link = [](const std::string& source, bool removes_by_rename) {
+    const fs::path directory = fmt::format("{}-{}", source, removes_by_rename);
+    const std::string target = directory / "link";
+    fs::create_directory(directory);
+    for (int index = 0; index < 100; ++index) {
+      ASSERT_EQ(GetErrno(::link(source.c_str(), target.c_str())), 0) << target;
+      struct stat attributes {};
+      ASSERT_EQ(::lstat(source.c_str(), &attributes), 0);
+      ASSERT_THAT(attributes.st_nlink, ::testing::AnyOf(2, 3)) << target;
+      if (removes_by_rename) {
+        fs::create_symlink("other", directory / "replacement");
+        fs::rename(directory / "replacement", target);
+      }
+      ASSERT_EQ(GetErrno(::unlink(target.c_str())), 0) << target;
     }
   };
   std::vector<std::jthread> threads;
-  for (const char* name : {"a", "b"}) {
-    ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
-    threads.emplace_back(repeat_link, GetPath(name) + "/link");
+  for (const char* name : {"closed", "open", "symlink"}) {
+    for (const bool removes_by_rename : {false, true})
+      threads.emplace_back(repeat_link, GetPath(name), removes_by_rename);
   }
-  threads.clear();
-  ExpectKnownFailure(error, /*failure=*/ENOENT, /*success=*/0);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
 
 namespace stripeflow::mount {
@@ -26,10 +27,13 @@ Result<std::shared_ptr<FileNode>> FindNode(Shard& shard, FileId id) {
   return MakeError(ENOENT, "file={} is not in use", id);
 }
 
-fuse_entry_param MakeFileEntry(FileNode& node) {
+fuse_entry_param MakeFileEntry(Shard& shard, FileNode& node) {
   const std::uint64_t size = node.kernel_size.size();
   node.kernel_size.PrepareAttributeReply(size);
-  return MakeEntry(node.last_info(), size);
+  FileInfo info = node.last_info();
+  if (shard.mount().removals().MayDecrementLinkCount(info, /*thread_id=*/0))
+    ++info.other_link_count;
+  return MakeEntry(info, size);
 }
 
 }  // namespace
@@ -53,7 +57,7 @@ Task<Status> LookUpHiddenFile(Shard& shard, Request& request, FileId id) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, FindNode(shard, id));
   // To store a new size, the kernel would wait for the pages that are being read.
   node->kernel_size.DiscardPendingReplies();
-  const fuse_entry_param entry = MakeFileEntry(*node);
+  const fuse_entry_param entry = MakeFileEntry(shard, *node);
   request.Reply(fuse_reply_entry, &entry);
   co_return Status();
 }
@@ -62,7 +66,7 @@ Task<Status> GetHiddenAttributes(Shard& shard, Request& request, FileId id) {
   fuse_entry_param entry = MakeDirectoryEntry();
   if (id != kHiddenDirectoryId) {
     SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, FindNode(shard, id));
-    entry = MakeFileEntry(*node);
+    entry = MakeFileEntry(shard, *node);
   }
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
   co_return Status();

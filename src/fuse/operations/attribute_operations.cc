@@ -26,6 +26,19 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
 }
 
+// These two keep the kernel from counting the removal of a name twice: see RemovalTable. Only the
+// kernel sees the count in a lookup reply.
+void ProtectLinkCount(Shard& shard, const Request& request, const FileInfo& info,
+                      fuse_entry_param& entry) {
+  if (shard.mount().removals().MayDecrementLinkCount(info, request.caller().pid))
+    ++entry.attr.st_nlink;
+}
+
+void DiscardReplyDuringRemoval(Shard& shard, const Request& request, const FileInfo& info) {
+  if (shard.mount().removals().MayDecrementLinkCount(info, request.caller().pid))
+    KernelInode(shard.mount().connection(), info.id).DiscardPendingReplies();
+}
+
 // These three are for a directory or a symbolic link.
 fuse_entry_param MakeEntryWithoutData(Mount& mount, const FileInfo& info) {
   fuse_entry_param entry = MakeEntry(info, 0);
@@ -47,7 +60,8 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
     // This also expires the attributes, so the permission check asks for them again.
     KernelInode(mount.connection(), info.id).DiscardPendingReplies();
   }
-  const fuse_entry_param entry = MakeEntryWithoutData(mount, info);
+  fuse_entry_param entry = MakeEntryWithoutData(mount, info);
+  ProtectLinkCount(shard, request, info, entry);
   request.Reply(fuse_reply_entry, &entry);
 }
 
@@ -61,7 +75,8 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info,
     co_await node->kernel_size.RefreshAttributes();
   co_await node->kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->ChooseLookupSize();
-  const fuse_entry_param entry = MakeEntry(info, size);
+  fuse_entry_param entry = MakeEntry(info, size);
+  ProtectLinkCount(shard, request, info, entry);
   node->kernel_size.PrepareAttributeReply(size);
   request.Reply(fuse_reply_entry, &entry);
   node->last_lookup.reset();
@@ -122,6 +137,7 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
     if (may_deflate && kernel_size.NeedsDeflation()) co_await kernel_size.LowerSize();
     co_await kernel_size.CorrectSize();
   }
+  DiscardReplyDuringRemoval(shard, request, info);
   kernel_size.PrepareAttributeReply(size);
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
   co_return Status();
@@ -271,6 +287,7 @@ Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_fo
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
     if (info.type != FileType::kRegular) {
       co_await UpdateKernelName(shard, info, request.caller().pid, now);
+      DiscardReplyDuringRemoval(shard, request, info);
       ReplyAttributesWithoutData(shard, request, info);
       co_return Status();
     }

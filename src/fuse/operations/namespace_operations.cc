@@ -2,7 +2,9 @@
 
 #include <cstdio>
 
+#include "base/run_on_executor.h"
 #include "base/scope_exit.h"
+#include "fuse/callers/caller.h"
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
 #include "fuse/operations/orphan_operations.h"
@@ -10,6 +12,9 @@
 
 namespace stripeflow::mount {
 namespace {
+
+// How long a thread that the mount cannot see may take to process a reply.
+constexpr Duration kHiddenThreadReplyTime = 2s;
 
 Result<FileType> ToFileType(mode_t mode) {
   if (S_ISREG(mode)) return FileType::kRegular;
@@ -35,40 +40,56 @@ void ForbidInterruption(Request& request) {
 // Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
 // first, so that opening a file needs no call to the metadata service. Returns that file, or 0.
 template <typename MetaRequest>
-Task<Result<FileId>> RemoveName(Shard& shard, MetaRequest request,
-                                Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest,
-                                                                              TimePoint, FileId*)) {
+Task<Result<FileId>> RemoveName(
+    Shard& shard, RemovalTable::Removal& removal, MetaRequest request,
+    Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest, TimePoint, std::atomic<FileId>*)) {
   ClusterLink& link = shard.link();
   Orphan orphan{.pin = link.PinSession()};
   SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
   request.orphan_session = orphan.session;
   const TimePoint start_time = shard.loop().Now();
-  FileId id = 0;
-  auto* adopt = AdoptPossibleOrphan;
+  std::optional<FileId> orphan_id;  // Set once the outcome is known.
   // It also runs if the call is cancelled, after which the request may still be applied.
   const ScopeExit post_adoption([&] {
+    const FileId id = orphan_id.value_or(removal.file);
     if (id == 0) return;
+    auto* adopt = orphan_id ? AdoptOrphan : AdoptPossibleOrphan;
     Shard& owner = shard.mount().GetShard(id);
     owner.Post([&owner, adopt, id, orphan] { adopt(owner, id, orphan); });
   });
-  const Result<RemoveReply> reply = co_await (link.meta().*send)(request, link.GetDeadline(), &id);
-  if (reply.ok() && id != 0 && reply->removed_file == 0) {
+  const Result<RemoveReply> reply =
+      co_await (link.meta().*send)(request, link.GetDeadline(), &removal.file);
+  if (const FileId id = removal.file; reply.ok() && id != 0 && reply->removed_file == 0) {
     Shard& owner = shard.mount().GetShard(id);
     owner.Post([&owner, id] {
       if (const std::shared_ptr<FileNode> node = owner.files().Find(id)) node->has_lost_link = true;
     });
   }
-  if (reply.status().code() != ETIMEDOUT) {
-    id = reply.ok() ? reply->removed_file : 0;
-    adopt = AdoptOrphan;
-  }
+  if (reply.status().code() != ETIMEDOUT) orphan_id = reply.ok() ? reply->removed_file : 0;
   if (reply.status().code() == kSessionLostError) {
     link.session().MarkLost(orphan.session);
-    co_return co_await RemoveName(shard, request, send);
+    co_return co_await RemoveName(shard, removal, request, send);
   }
   SF_CO_RETURN_IF_ERROR(reply);
   SaveDirectory(shard, reply->directory, start_time);
   co_return reply->removed_file;
+}
+
+Task<> KeepUntilReplyIsProcessed(Shard& shard, std::shared_ptr<RemovalTable::Removal> removal) {
+  if (removal->thread_id == 0) co_await SleepFor(shard.loop(), kHiddenThreadReplyTime);
+  const auto wait = [thread_id = removal->thread_id] {
+    WaitUntilReplyIsProcessed(thread_id);
+    return true;
+  };
+  co_await RunOnExecutor(shard.loop(), shard.executor(), wait);
+}
+
+// `orphan_id` is the result of RemoveName.
+void ReplyToRemoval(Shard& shard, Request& request, std::shared_ptr<RemovalTable::Removal> removal,
+                    FileId orphan_id) {
+  request.ReplyStatus(0);
+  if (removal->file != orphan_id)
+    shard.RunUntilShutdown(KeepUntilReplyIsProcessed(shard, std::move(removal)));
 }
 
 }  // namespace
@@ -137,7 +158,10 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
   remove.expected = hints.TakeLookup(request.caller().pid, remove.path).value_or(EntryVersion());
   hints.ForgetLookup(request.caller().pid);
   ForbidInterruption(request);
-  SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, remove, &MetaClient::Remove));
+  const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, remove.path);
+  SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
+                         co_await RemoveName(shard, *removal, remove, &MetaClient::Remove));
+  ReplyToRemoval(shard, request, removal, removed_id);
   co_return Status();
 }
 
@@ -165,9 +189,11 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .allows_replace = flags == 0,
                              .caller = DescribeCaller(request.caller())};
   ForbidInterruption(request);
+  const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, rename.target);
   SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
-                         co_await RemoveName(shard, rename, &MetaClient::Rename));
+                         co_await RemoveName(shard, *removal, rename, &MetaClient::Rename));
   shard.mount().kernel_directories().RecordRename(rename.source, rename.target, removed_id);
+  ReplyToRemoval(shard, request, removal, removed_id);
   co_return Status();
 }
 
