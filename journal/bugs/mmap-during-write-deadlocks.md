@@ -20,11 +20,11 @@ It is no direct file, so `mmap` [drops no pages](read-into-mapping.md) any more.
 
 On Linux 7.3, `splice` reads the front inode's pages, and a store sends no request. So a read for either inode first drops its pages from the other.
 
-**Other mounts.** The kernel grants passthrough only with `CAP_SYS_ADMIN`. Without it, a mount that allows shared mappings takes the first option: no parallel writes.
-The flag must go for every descriptor, since the writer and the mapping can use different ones. A host's writes to one file then wait behind one that needs a paused server, unless the preload library passes them.
+**Other mounts.** The kernel grants passthrough only with `CAP_SYS_ADMIN`. Without it, `MAP_SHARED` gives `ENODEV`, and writes are parallel.
+Release 0.4.0 took the first option there, but each `mmap` could still [lose a read's bytes](read-into-mapping.md).
 
 **Cost.** Two more requests for each `open`, and a lookup for the first. While a file is mapped and open for writing, each of the calls above
 starts a thread. `syncfs`, `sync_file_range`, `POSIX_FADV_DONTNEED` and a read-only `close` no longer write stores back.
 
-**Test.** `PausedServerMappingTest.ASharedMappingCanBeCreatedDuringAnotherThreadsWrite`. `WithoutBackingFiles.Mappings` runs all mapping tests
-in the other mode.
+**Test.** `PausedServerMappingTest.ASharedMappingCanBeCreatedDuringAnotherThreadsWrite`. `WithoutBackingFiles.Mappings` checks the refusal,
+private mappings and parallel writes in the other mode.

@@ -5,6 +5,6 @@
 **Cause.** Each `open`, each new modification time and each change dropped all pages, also those that a direct read had pinned.
 
 **Fix.** An `open` keeps mapped pages, attribute replies drop none (`FUSE_EXPLICIT_INVAL_DATA`), and a change drops only its range.
-Without a [backing file](mmap-during-write-deadlocks.md), the kernel's `fuse_file_mmap` still drops all pages, without a request.
+Without a [backing file](mmap-during-write-deadlocks.md), the kernel's `fuse_file_mmap` drops all pages, without a request, so such a mount refuses `MAP_SHARED` with `ENODEV`.
 
 **Test.** `MappedFileTest.AReadIntoAMappingSurvivesOpensAndWritesToOtherPages`.

@@ -1,4 +1,4 @@
-// Before Linux 6.9 a mount cannot offer shared mappings. On a read-only descriptor a private one
+// A mount without backing files has no shared mappings. On a read-only descriptor a private one
 // shows the same pages.
 
 #include <fcntl.h>

@@ -10,8 +10,7 @@ foreach(script IN LISTS scripts)
   set_tests_properties(ExpectedFailure.${name} PROPERTIES LABELS known_issues TIMEOUT 900
                                                           SKIP_RETURN_CODE 77)
   set_property(TEST ExpectedFailure.${name}
-               PROPERTY ENVIRONMENT WITHOUT_FSOPEN=$<TARGET_FILE:without_fsopen>
-                                    WITHOUT_RING_SETUP=$<TARGET_FILE:without_ring_setup>)
+               PROPERTY ENVIRONMENT WITHOUT_RING_SETUP=$<TARGET_FILE:without_ring_setup>)
   # The death of a mount in another PID namespace fails the jobs of concurrent tests.
   file(READ ${script} text)
   if(text MATCHES "--pid")

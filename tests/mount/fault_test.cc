@@ -140,7 +140,6 @@ TEST_F(FaultTest, ASignalThatDumpsCoreEndsAWait) {
 }
 
 TEST_F(FaultTest, ClosesDoNotWaitForAWriteThatNeedsAPausedServerNorBlockOtherWrites) {
-  if (HasSharedMappings() && !HasBackingFiles()) GTEST_SKIP() << "it needs CAP_SYS_ADMIN";
   WriteWholeFile(GetSecondPath("file"), text_);
   const FileAttributes status = GetValue(cluster().Connect().Stat("/file"));
   std::vector<FileDescriptor> closed_files;

@@ -50,7 +50,8 @@ class SharedMapping {
 using MappingTest = MountFixture;
 
 TEST_F(MappingTest, AReadOnlySharedMappingShowsTheFileAndFollowsBothMounts) {
-  if (!HasSharedMappings() && !kIsPreloaded) GTEST_SKIP() << "it needs Linux 6.9 or the library";
+  if (!HasSharedMappings() && !kIsPreloaded)
+    GTEST_SKIP() << "it needs backing files or the library";
   std::string text = GenerateText(kMiB + 5, 1);
   WriteWholeFile(GetSecondPath("file"), text);
   const SharedMapping mapping(OpenFile(GetPath("file"), O_RDONLY), text.size(), PROT_READ);
@@ -65,8 +66,15 @@ TEST_F(MappingTest, AReadOnlySharedMappingShowsTheFileAndFollowsBothMounts) {
   EXPECT_TRUE(mapping.GetText() == text);
 }
 
+TEST_F(MappingTest, AWritableSharedMappingNeedsABackingFile) {
+  void* const mapping =
+      ::mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, OpenFile(GetPath("file")).get(), 0);
+  const int error = mapping == MAP_FAILED ? errno : ::munmap(mapping, 1);
+  EXPECT_EQ(error, HasSharedMappings() ? 0 : ENODEV);
+}
+
 TEST_F(MappingTest, StoresKeepWhatAnotherMountHasWrittenToTheSamePage) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   std::string expected = GenerateText(6000, 1);
   WriteWholeFile(GetPath("file"), expected);
   const FileDescriptor other = OpenFile(GetSecondPath("file"));
@@ -85,7 +93,7 @@ TEST_F(MappingTest, StoresKeepWhatAnotherMountHasWrittenToTheSamePage) {
 }
 
 TEST_F(MappingTest, StoresSurviveWritesAndTruncatesOfTheSameMount) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   const FileDescriptor file = OpenFile(GetPath("file"));
   ASSERT_EQ(::ftruncate(file.get(), 4 * kMiB), 0);
   std::string expected = GenerateText(4 * kMiB, 1);
@@ -99,7 +107,7 @@ TEST_F(MappingTest, StoresSurviveWritesAndTruncatesOfTheSameMount) {
 }
 
 TEST_F(MappingTest, AStorePastTheSizeBeforeAnotherMountsExtensionIsKept) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   const FileDescriptor file = OpenFile(GetPath("file"));
   const FileDescriptor other = OpenFile(GetSecondPath("file"));
   std::string expected;
@@ -133,7 +141,7 @@ class MappedFileTest : public MountFixture {
   static constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
   void SetUp() override {
-    if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+    if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
     MountFixture::SetUp();
     if (IsSkipped()) return;
     file_ = OpenFile(GetPath("file"));
@@ -439,9 +447,6 @@ TEST_F(MappedFileTest, AReadIntoAMappingSurvivesAnotherMapping) {
   const SharedMapping second_mapping(OpenFile(GetSecondPath("target")), 1, PROT_READ);
   first_mount().Resume();
   reader.join();
-  // A known bug without backing files: see journal/bugs/read-into-mapping.md.
-  if (!HasBackingFiles())
-    return ExpectKnownFailure(mapping.data()[0], /*failure=*/'-', /*success=*/'x');
   EXPECT_EQ(mapping.GetText(), "x");
 }
 
@@ -709,7 +714,7 @@ TEST_F(PausedServerMappingTest, ANewMappingWaitsInsteadOfEndingBeforeAnExtension
 }
 
 TEST_F(PausedServerMappingTest, AWriteWaitsForAStalledWriteBackOfItsPage) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   WriteWholeFile(GetSecondPath("file"), std::string(4 * kUnitSize, '-'));
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
   SharedMapping mapping(OpenFile(GetPath("file")), 2 * kUnitSize, PROT_READ | PROT_WRITE);
@@ -730,7 +735,7 @@ TEST_F(PausedServerMappingTest, AWriteWaitsForAStalledWriteBackOfItsPage) {
 }
 
 TEST_F(PausedServerMappingTest, AStalledPageReadKeepsNoLaterPageCached) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   WriteWholeFile(GetSecondPath("file"), std::string(4 * kUnitSize, '-'));
   SharedMapping mapping(OpenFile(GetPath("file"), O_RDONLY), 4 * kUnitSize, PROT_READ);
   ASSERT_EQ(::madvise(mapping.data(), 4 * kUnitSize, MADV_RANDOM), 0);
@@ -749,7 +754,7 @@ TEST_F(PausedServerMappingTest, AStalledPageReadKeepsNoLaterPageCached) {
 }
 
 TEST_F(PausedServerMappingTest, WritesOvertakeAStalledPageRead) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   WriteWholeFile(GetSecondPath("file"), std::string(4 * kUnitSize, '-'));
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
   const SharedMapping mapping(OpenFile(GetPath("file"), O_RDONLY), 4 * kUnitSize, PROT_READ);
@@ -767,7 +772,7 @@ TEST_F(PausedServerMappingTest, WritesOvertakeAStalledPageRead) {
 }
 
 TEST_F(PausedServerMappingTest, AReadIntoAMappingSurvivesTheLossOfItsPages) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   if (::geteuid() != 0) GTEST_SKIP() << "the mount needs ptrace access";
   const std::string text = GenerateText(kUnitSize, 1);
   WriteWholeFile(GetPath("source"), text);
@@ -993,9 +998,8 @@ bool IsInSystemCall(pid_t thread_id, int number) {
   return text.ok() && text->starts_with(fmt::format("{} ", number));
 }
 
-// A known bug without backing files: see journal/bugs/mmap-during-write-deadlocks.md.
 TEST_F(PausedServerMappingTest, ASharedMappingCanBeCreatedDuringAnotherThreadsWrite) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   const FileDescriptor file = OpenFile(GetPath("file"));
   const FileDescriptor progress(::memfd_create("progress", MFD_CLOEXEC));
   cluster().Pause(Server(0));
@@ -1017,7 +1021,7 @@ TEST_F(PausedServerMappingTest, ASharedMappingCanBeCreatedDuringAnotherThreadsWr
 }
 
 TEST_F(PausedServerMappingTest, AFaultOnTheLastPageNeedsNoMetadataService) {
-  if (!HasBackingFiles()) GTEST_SKIP() << "it needs CAP_SYS_ADMIN";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   const FileDescriptor file = OpenFile(GetPath("file"));
   WriteAt(file, 0, "x");
   const SharedMapping mapping(file, 1, PROT_READ);
@@ -1035,7 +1039,7 @@ class WriteBackTimeoutTest : public PausedServerMappingTest {
 };
 
 TEST_F(WriteBackTimeoutTest, FsyncOfEachDescriptorReportsTheFailureOnce) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   WriteWholeFile(GetSecondPath("file"), "-");
   const std::array files = {OpenFile(GetPath("file")), OpenFile(GetPath("file"))};
   const ProcessName server = FindHome("file", 0);
@@ -1052,7 +1056,7 @@ TEST_F(WriteBackTimeoutTest, FsyncOfEachDescriptorReportsTheFailureOnce) {
 
 // A known bug: the kernel's wait for write-back is not killable.
 TEST_F(PausedServerMappingTest, AKilledProcessDoesNotWaitForWriteBack) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   WriteWholeFile(GetPath("file"), "-");
   ChildProcess child([&] {
     SharedMapping mapping(OpenFile(GetPath("file")), 1, PROT_READ | PROT_WRITE);

@@ -370,10 +370,6 @@ TEST_F(SharedWriterTest, AnExtendingWriteDoesNotWaitForOneThatNeedsAPausedServer
   ChildProcess blocked([&] { return TryWriteAt(first_, 4, "blocked"); });
   EXPECT_EQ(blocked.Wait(500ms), -1);
   ChildProcess other([&] { return TryWriteAt(second_, status.stripe_size, "other"); });
-  if (HasSharedMappings() && !HasBackingFiles()) {
-    ExpectKnownFailure(other.Wait(1s), /*failure=*/-1, /*success=*/0);
-    return cluster().Resume(Server(status.servers[0]));
-  }
   EXPECT_EQ(other.Wait(30s), 0);
   cluster().Resume(Server(status.servers[0]));
   EXPECT_EQ(blocked.Wait(), 0);

@@ -34,9 +34,8 @@ constexpr std::uint16_t kCongestionRequestCount = 192;
 constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_EXPLICIT_INVAL_DATA | FUSE_BIG_WRITES |
                                     FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES | FUSE_PARALLEL_DIROPS |
                                     FUSE_POSIX_LOCKS | FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT;
-// FUSE_DIRECT_IO_ALLOW_MMAP. Before the protocol of Linux 6.9 it serializes all writes to a file.
-constexpr std::uint32_t kAllowMmapFlag2 = 1 << 4;
-constexpr std::uint32_t kMappingMinorVersion = 40;
+// Without FUSE_DIRECT_IO_ALLOW_MMAP, only backing files have shared mappings. With it, each mmap of
+// another file would drop the pages that reads are filling.
 // FUSE_PASSTHROUGH, and the field max_stack_depth, which follows flags2.
 constexpr std::uint32_t kPassthroughFlag2 = 1 << 5;
 constexpr std::uint32_t kMaxStackDepth = 1;
@@ -82,8 +81,7 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_
            .congestion_threshold = kCongestionRequestCount,
            .max_write = static_cast<std::uint32_t>(max_size),
            .time_gran = 1,
-           .max_pages = static_cast<std::uint16_t>(page_count),
-           .flags2 = kernel_minor_version >= kMappingMinorVersion ? kAllowMmapFlag2 : 0}};
+           .max_pages = static_cast<std::uint16_t>(page_count)}};
   if (requests_passthrough) {
     reply.body.flags2 |= request.body.flags2 & kPassthroughFlag2;
     std::memcpy(reinterpret_cast<std::byte*>(&reply.body) + kMaxStackDepthOffset, &kMaxStackDepth,
@@ -94,8 +92,7 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_
   // libfuse serves nothing before it has seen this request. The kernel ignores its second reply.
   const fuse_buf buffer{.size = static_cast<std::size_t>(request_size), .mem = &request};
   fuse_session_process_buf(session, &buffer);
-  return KernelProperties{max_size, kernel_minor_version < kLocklessFlushMinorVersion,
-                          kernel_minor_version >= kMappingMinorVersion};
+  return KernelProperties{max_size, kernel_minor_version < kLocklessFlushMinorVersion};
 }
 
 Result<dev_t> ReadDeviceNumber(const std::string& path) {

@@ -37,22 +37,13 @@ bool SkipsFlush(Shard& shard, const Handle& handle, pid_t thread_id) {
          !handle.node->lock_holders.NeedsFlush(thread_id);
 }
 
-// Without a backing file, a shared mmap waits for parallel writes while it holds the mmap lock of
-// its process, which one of them may need.
-bool AllowsParallelWrites(const KernelConnection& connection) {
-  return !connection.has_shared_mappings || connection.backing != nullptr;
-}
-
 // libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
-OpenReply MakeOpenReply(Shard& shard, const Handle& handle) {
+OpenReply MakeOpenReply(const Handle& handle) {
   const FileNode& node = *handle.node;
   const std::uint32_t flags =
-      FOPEN_DIRECT_IO |
-      (AllowsParallelWrites(shard.mount().connection()) ? kParallelDirectWrites : 0) |
-      (handle.skips_flush ? FOPEN_NOFLUSH : 0);
+      FOPEN_DIRECT_IO | kParallelDirectWrites | (handle.skips_flush ? FOPEN_NOFLUSH : 0);
   if (node.backing.is_attached()) return {handle.id, flags | kPassthrough, node.backing.id()};
-  // A read into a mapping would fill pages that this open has dropped.
-  return {handle.id, flags | (node.MayHaveStores() ? FOPEN_KEEP_CACHE : 0)};
+  return {handle.id, flags};
 }
 
 fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
@@ -156,7 +147,7 @@ void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const F
   const struct {
     fuse_entry_out entry;
     OpenReply open;
-  } reply{MakeEntryReply(info, size), MakeOpenReply(shard, handle)};
+  } reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
   ReplyOrClose(shard, request, handle, reply);
 }
 
@@ -183,7 +174,7 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
   co_await shard.change_monitor().CoverSizeChange(node);
   co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
   if (created == nullptr) {
-    ReplyOrClose(shard, request, handle, MakeOpenReply(shard, handle));
+    ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
   } else {
     const std::uint64_t size = co_await node->kernel_size.PrepareCreateReply(request.caller().pid);
     ReplyToCreate(shard, request, handle, *created, size);

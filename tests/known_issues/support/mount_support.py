@@ -12,7 +12,8 @@ from cluster_harness import Cluster, libc
 
 IS_CONTROL = "--control" in sys.argv[2:]
 PAGE_SIZE = 4096
-HAS_SHARED_MAPPINGS = [int(part) for part in os.uname().release.split(".")[:2]] >= [6, 9]
+KERNEL_VERSION = [int(part) for part in os.uname().release.split(".")[:2]]
+HAS_SHARED_MAPPINGS = KERNEL_VERSION >= [6, 9] and os.geteuid() == 0
 # A prefix for the mount's command. The control keeps its ptrace access.
 WITHOUT_PTRACE = () if IS_CONTROL else ("setpriv", "--bounding-set", "-sys_ptrace")
 

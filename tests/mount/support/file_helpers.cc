@@ -92,10 +92,8 @@ bool HasKernelVersion(int major, int minor) {
   return version >= std::pair(major, minor);
 }
 
-bool HasSharedMappings() { return HasKernelVersion(6, 9); }
-
-bool HasBackingFiles() {
-  return HasSharedMappings() &&
+bool HasSharedMappings() {
+  return HasKernelVersion(6, 9) &&
          FileDescriptor(static_cast<int>(::syscall(SYS_fsopen, "fuse", 0))).is_valid();
 }
 

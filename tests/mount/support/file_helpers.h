@@ -36,9 +36,8 @@ int SetRangeLock(const FileDescriptor& file, short type, off_t start, off_t size
 bool IsWaitingForMount(pid_t thread_id);
 // Whether the kernel has at least that version.
 bool HasKernelVersion(int major, int minor);
+// They need a backing file, and so Linux 6.9 and CAP_SYS_ADMIN.
 bool HasSharedMappings();
-// Whether the mounts give mappings a backing file, which needs CAP_SYS_ADMIN.
-bool HasBackingFiles();
 // Returns incompressible text that depends only on `seed`.
 std::string GenerateText(std::size_t size, std::uint64_t seed);
 
