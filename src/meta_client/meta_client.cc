@@ -158,7 +158,7 @@ Task<Result<FileInfo>> MetaClient::SetAttributes(SetAttributesRequest request, T
   const LookupRequest lookup{.path = {.base = request.file}};
   if (request.modification_time_ns)
     SF_CO_RETURN_IF_ERROR(co_await GetView(Duration::max(), deadline));
-  request.call_time_ns = clock_.GetUnixTimeNs();
+  request.call_time_ns = std::max(request.call_time_ns, clock_.GetUnixTimeNs());
   while (true) {
     if (request.mode || request.uid || request.gid) {
       SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await Call(lookup, deadline));

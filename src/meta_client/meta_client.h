@@ -29,7 +29,7 @@ class MetaClient {
 
   EventLoop& loop() const { return loop_; }
   // Each fetch of the view adds a sample.
-  const ClusterClock& clock() const { return clock_; }
+  ClusterClock& clock() { return clock_; }
 
   // Sends any request of protocol/meta_messages.h. A mutation gets a new `request_id`, under which
   // it is applied at most once.

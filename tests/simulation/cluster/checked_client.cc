@@ -60,7 +60,7 @@ CheckedClient::CheckedClient(Environment& environment, simulator::Process& proce
       executor_(loop_, environment.config.batches_transfers),
       engine_(loop_, process.network(), meta_, {.secret = environment.cluster_key},
               environment.config.engine, &executor_) {
-  const_cast<ClusterClock&>(meta_.clock()).UsePrivateOffset();
+  meta_.clock().UsePrivateOffset();
 }
 
 CheckedClient::~CheckedClient() { environment_.coverage.AddClient(engine_.statistics()); }
