@@ -15,7 +15,12 @@ the file's, which all these calls show, or all writers of a host wait behind one
 Inflating from the second writer on is too late, since the first may be waiting already. Passthrough does not help: these calls use the front inode,
 and `fuse_passthrough_write_iter` locks it exclusively.
 
-`FIONREAD` alone could be exact if each extension waited for every host that has the file open. That is not built: the writes of a shared checkpoint would wait for all its hosts.
+**The first two rows are limits**, and the others remain open as failed calls.
+
+- `FIONREAD` is as old on NFS. For a regular file, `do_vfs_ioctl` subtracts the file offset from `i_size_read` and calls no file system, and `fs/nfs` has no code for it.
+  So it returns the size from the client's last revalidation. It could be exact here if each extension waited for every host that has the file open, but the writes of a shared checkpoint would then wait for all its hosts.
+- `AT_STATX_DONT_SYNC` asks for the cached attributes: `fuse_update_get_attr` sends no request for it, whatever their timeout is. That size must exceed the end of every write that may start, or promise 5 fails as above.
+  So no design on FUSE gives it a size that the file has had.
 
 **Without inflation**, as under `ulimit -f`, an io_uring write at the inode's size has the same request as one with `RWF_APPEND` (`fuse_write_flags`).
 If another host has just written there, either guess can lose data, so it gets `ESTALE`.
@@ -23,6 +28,6 @@ If another host has just written there, either guess can lose data, so it gets `
 **Partly fixed.** From Linux 6.12 on, `io_uring_enter` first tries an `O_DIRECT` write itself, and repeats it after `EAGAIN`. The mount now replies that
 instead of `ESTALE`. Other writes run in a worker thread, for which `io_rw_should_reissue` is false.
 
-**Tests.** `AppendOffsetTest.AnUnannouncedDirectAppendOfIoUringSucceeds`. Expected to fail: `SizeTest.TheInflationChangesNoResult`,
-`wrong_sizes_from_kernel_copy.py` and `file_size_limit_fails_positional_write.py`.
+**Tests.** `AppendOffsetTest.AnUnannouncedDirectAppendOfIoUringSucceeds`. Expected to fail: `SizeTest.TheInflationChangesNoResult`
+and `file_size_limit_fails_positional_write.py`.
 So is `io_uring_overwrite_after_sendfile_is_stale.py`, from a later such test: `sendfile` of the file's end also ends the inflation.

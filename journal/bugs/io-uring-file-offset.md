@@ -9,7 +9,8 @@ its own copy of the offset.
 **Fix.** The mount no longer requests the flag. One build of Linux 7.3 then advances the offset. By their source, Linux 6.1 and 6.12
 still take that path for a descriptor with `O_DIRECT`, and [another build of 7.3](io-uring-guard-trusts-version.md) takes it always.
 
-**On those kernels** the mount refuses such calls with `EIO`, except appends, which leave the offset at the start of their record. Their requests equal those with an explicit offset, so it reads the submission entries of the caller's rings.
+**On those kernels** the mount refuses such calls with `EIO`. At first it admitted appends, which left the offset at the start of their record, and every request whose submission entry it could
+not identify: without ptrace access, after the entry's reuse, or for some registered files. It now [needs evidence](../io-uring-offsets.md) to admit a request.
 
 | Other option | Why not, by the source of Linux 6.1.197 and 6.12.124 |
 |---|---|
@@ -17,10 +18,8 @@ still take that path for a descriptor with `O_DIRECT`, and [another build of 7.3
 | `FOPEN_STREAM` | It forbids `pread` and `lseek`. |
 | No `FOPEN_DIRECT_IO` for an `open` with `O_DIRECT` | It advances the offset, but serializes all direct writers, and `F_SETFL` (as in `dd`) then gives cached writes. |
 
-**Still open:** without ptrace access; if the entry was reused before the request; for a ring without a descriptor or an entry mapping; and for a registered file while other entries use explicit offsets on registered files.
-
 **Cost.** `io_submit` returns when its calls have ended, so one thread has one call in flight, and its later calls wait behind one that needs a
 paused server. fio at depth 32 with 64 KiB calls, on a busy machine: libaio wrote 28 MiB/s instead of 223 and read 45 instead of 418; io_uring 31 instead of 261, and 48 instead of 703.
 
-**Test.** `FileOffsetAppendTest.WritesAtTheFileOffsetAdvanceIt`, `DirectRingTest.WritesAtTheFileOffsetDoNotReplaceEachOther` and `OldKernelDirectRingTest`.
-`registered_file_writes_replace_each_other.py` expects the failure. It has run only on a kernel that advances the offset, where a mount that could not probe admitted both writes.
+**Test.** `FileOffsetAppendTest.WritesAtTheFileOffsetAdvanceIt`, `DirectRingTest.WritesAtTheFileOffsetDoNotReplaceEachOther` and `WritesToARegisteredFileDoNotReplaceEachOther`,
+`GuardedRingTest` and `UntracedRingTest`.

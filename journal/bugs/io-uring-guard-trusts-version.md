@@ -12,10 +12,10 @@ The guard reads `/proc`, which is too slow for every request. But `io_file_suppo
 The poll also marks a call's first request without ptrace access, and keeps the guard from refusing an ordinary `pread` after a short one.
 
 A second such test found two false refusals. A `pread` with `O_NONBLOCK` was taken for a continuation, which now needs the poll that io_uring makes before it.
-And a completed entry at offset -1 with a reused descriptor number failed reads at offset 0. An entry that is smaller than the request no longer counts; any other still does, until the ring reuses its slot.
+And a completed entry at offset -1 with a reused descriptor number failed reads at offset 0. An entry whose size does not fit the request no longer counts; any other still does, until the ring reuses its slot.
 
 **Cost.** On such a kernel, io_uring at offset -1 gets `EIO`, and each of its requests reads `/proc`. The kernel also polls a write without `O_DIRECT` repeatedly before it starts a worker.
 On a host with four runnable threads for each CPU, the median 4 KiB read took 2 to 7 ms instead of 0.3 to 0.6, and a write 15 to 28 ms instead of 9 to 10.
 Each `poll` of a file is now a request, and other calls with `O_NONBLOCK` read `/proc` too; neither was measured.
 
-**Test.** `DirectRingTest`, `PartialDirectRingTest` and `OldKernelDirectRingTest`. `completed_entry_fails_io_uring_read.py` expects the remaining false refusal.
+**Test.** `DirectRingTest`, `PartialDirectRingTest` and `GuardedRingTest`. `completed_entry_fails_io_uring_read.py` expects the remaining false refusal.

@@ -12,10 +12,9 @@ The repair applies only while an entry reads into a mapping.
 A later test showed that another read of the same batch could use up the record of a continuation, or the poll before it. The record now has the
 call's exact offset where the kernel polls, and a minimum size. A handle with `O_NONBLOCK` stays guarded after its first poll.
 
-**Still open** if that other read has the continuation's offset and size, such as reads of 8 and 4 KiB at the start of a file of 4 KiB: their requests are equal.
-It gets `EIO`, and the first repeats bytes. Refusing both would need the end of the batch, which the mount does not see.
+That still failed if the other read had the continuation's offset and size, such as reads of 8 and 4 KiB at the start of a file of 4 KiB.
+The mount now [identifies a continuation by its polls](../io-uring-offsets.md#continuations), and keeps no such records.
 
 **Cost.** A read into a mapping is not repaired if its entry is reused before it starts.
 
-**Test.** `DirectRingTest.ACompletedEntryDoesNotHideAContinuation` and `AnotherReadOfTheBatchIsNotTakenForTheContinuation`, and `ReadIntoMappingTest.AReadIntoOtherMemoryIsWhole`.
-`DirectRingTest.AReadThatEqualsTheContinuationDoesNotReplaceIt` expects the failure.
+**Test.** `DirectRingTest.AReadPastTheEndRepeatsNoBytes` and `NoOtherReadIsTakenForAContinuation`, and `ReadIntoMappingTest.AReadIntoOtherMemoryIsWhole`.

@@ -7,16 +7,14 @@ The rest of a write whose second request had failed replaced its start, and the 
 
 **Cause.** io_uring submits the rest of a short transfer again. Without `FUSE_ASYNC_DIO`, [those kernels](io-uring-file-offset.md) have not advanced its offset.
 
-**Fix.** The mount records each partial transfer, and refuses one request with its offset and remaining size. The call then returns the short count.
-For a call of several requests it knows only a range of offsets. Refusing only worker threads failed: the submitting thread runs the continuation.
+**First fix.** The mount recorded each partial transfer, and refused one request with its offset and remaining size. The call then returned the short count.
+Refusing only worker threads had failed: the submitting thread runs the continuation. But an equal request could use up the record, and calls of several requests
+were missed without ptrace access, or with over 256 buffers.
 
-**Cost.** An unrelated call on that descriptor that matches gets `EIO` once. If it precedes the continuation, the bug shows. It also remains
-for calls of several requests without ptrace access, or with over 256 buffers.
+**Fix.** The mount [identifies the continuation by its polls](../io-uring-offsets.md#continuations).
 
-**Test.** `DirectRingTest.AReadPastTheEndRepeatsNoBytes` and `PartialDirectRingTest`, which can fail only on those kernels.
+**Test.** `RingCallTrackerTest`. `DirectRingTest.AReadPastTheEndRepeatsNoBytes` and `PartialDirectRingTest` can fail only on those kernels.
 
-**The run on Linux 6.1.197** (QEMU without KVM, on a busy host, before this fix) covered part of the append, data, lock, page cache and mapping tests: 73 passed, 36 were skipped, and 5 did not end in 200 s.
+**The run on Linux 6.1.197** (QEMU without KVM, on a busy host, before the first fix) covered part of the append, data, lock, page cache and mapping tests: 73 passed, 36 were skipped, and 5 did not end in 200 s.
 Four `KernelCacheTest` cases failed of this bug, and now pass on 6.1 and 6.12. `DataTest.AppendsFromTwoMountsAreAllKeptInOrder` failed after 198 s; its message was not kept.
-With the fix, on a less busy host, that test, those five and 33 more of sizes, appends, locks and the preload library passed on 6.1.
-
-`UnpolledDirectRingTest` expects the failure without ptrace access. It has run only on a kernel that advances the offset, and is skipped there.
+With that fix, on a less busy host, that test, those five and 33 more of sizes, appends, locks and the preload library passed on 6.1.

@@ -200,8 +200,8 @@ TEST_F(GuardedRingTest, RefusesOnlyCallsAtTheFileOffset) {
   Ring ring;
   EXPECT_EQ(ring.RunEntry(MakeRingEntry(IORING_OP_WRITE, file.get(), kFileOffset, "x"sv)), -EIO);
   EXPECT_EQ(WriteWith(kSynchronous, file, kFileOffset, "c"sv), 1);
-  EXPECT_EQ(WriteWith(IoInterface::kLibaio, file, 1, "d"sv), 1);
   ring.ClearSlots();
+  EXPECT_EQ(WriteWith(IoInterface::kLibaio, file, 1, "d"sv), 1);
   EXPECT_EQ(WriteWith(kRing, file, kFileOffset, "x"sv, RWF_APPEND), -EIO);
   const FileDescriptor log = OpenFile(GetPath("file"), O_WRONLY | O_APPEND | O_DIRECT);
   EXPECT_EQ(WriteWith(kRing, file, kFileOffset, "x"sv, RWF_APPEND), -EIO);

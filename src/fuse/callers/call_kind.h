@@ -48,7 +48,7 @@ struct ReadArguments {
 
 // Of one read or write.
 struct TransferArguments {
-  // NOLINTNEXTLINE(modernize-use-nullptr): the 0 is in the generated comparison.
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang 14 misreads the generated comparison with 0.
   auto operator<=>(const TransferArguments&) const = default;
 
   bool is_write = false;

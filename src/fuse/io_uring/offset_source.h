@@ -25,7 +25,7 @@ struct TransferRequest {
 
 // A read or write in a submission queue.
 struct RingTransfer {
-  // NOLINTNEXTLINE(modernize-use-nullptr): the 0 is in the generated comparison.
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang 14 misreads the generated comparison with 0.
   auto operator<=>(const RingTransfer&) const = default;
 
   TransferArguments arguments;

@@ -29,18 +29,24 @@ std::shared_ptr<RingOffsetGuard> RingDetector::GetPollGuard(FileId file, std::ui
 std::shared_ptr<RingOffsetGuard> RingDetector::GetTransferGuard(FileId file,
                                                                 std::uint64_t handle_id,
                                                                 int flags) {
-  const GuardScope scope = (flags & O_DIRECT) != 0 ? direct_scope_ : default_scope_;
-  if (scope == GuardScope::kNone) return nullptr;
-  if (scope == GuardScope::kAllHandles || (flags & O_NONBLOCK) != 0)
-    return GetPollGuard(file, handle_id);
+  if (GetScope(flags) == GuardScope::kNone) return nullptr;
+  if (!PollsBeforeAttempts(flags)) return GetPollGuard(file, handle_id);
   const std::scoped_lock lock(mutex_);
   const auto entry = guards_.find({file, handle_id});
   return entry != guards_.end() && entry->second->HasRingPoll() ? entry->second : nullptr;
 }
 
+bool RingDetector::PollsBeforeAttempts(int flags) const {
+  return GetScope(flags) == GuardScope::kPolledHandles && (flags & O_NONBLOCK) == 0;
+}
+
 void RingDetector::RecordRelease(FileId file, std::uint64_t handle_id) {
   const std::scoped_lock lock(mutex_);
   guards_.erase({file, handle_id});
+}
+
+RingDetector::GuardScope RingDetector::GetScope(int flags) const {
+  return (flags & O_DIRECT) != 0 ? direct_scope_ : default_scope_;
 }
 
 }  // namespace stripeflow::mount

@@ -22,10 +22,14 @@ class RingDetector {
   // Returns null if a read or write needs no guard. `flags` are the descriptor's status flags.
   std::shared_ptr<RingOffsetGuard> GetTransferGuard(FileId file, std::uint64_t handle_id,
                                                     int flags);
+  // Whether a RingPoll::kAttempt precedes each nonblocking attempt on a descriptor with `flags`.
+  bool PollsBeforeAttempts(int flags) const;
   void RecordRelease(FileId file, std::uint64_t handle_id);
 
  private:
   enum class GuardScope : std::uint8_t { kNone, kPolledHandles, kAllHandles };
+
+  GuardScope GetScope(int flags) const;
 
   std::atomic<GuardScope> default_scope_ = GuardScope::kPolledHandles;
   std::atomic<GuardScope> direct_scope_ = GuardScope::kAllHandles;  // With O_DIRECT.

@@ -3,7 +3,7 @@
 #include "base/run_on_executor.h"
 #include "base/text_file.h"
 #include "fuse/callers/caller_intent.h"
-#include "fuse/shard.h"
+#include "fuse/mount.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -33,7 +33,6 @@ RingOffsetGuard::PollReply RingOffsetGuard::RecordPoll(pid_t thread_id, std::uin
   const RingPoll poll = ClassifyPoll(events);
   if (poll == RingPoll::kNone) return PollReply::kReady;
   has_ring_poll_ = true;
-  has_attempt_poll_ |= poll == RingPoll::kAttempt;
   const bool is_write = (events & POLLOUT) != 0;
   if (GetTracker(is_write).RecordPoll(thread_id, poll) && notification_) {
     // The call is in the file's wait queue already.
@@ -60,11 +59,10 @@ bool RingOffsetGuard::HasRingPoll() {
 Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& shard,
                                                                          TransferRequest request) {
   const pid_t thread_id = request.thread_id;
-  bool polls_first = false;
+  const bool polls_first = shard.mount().rings().PollsBeforeAttempts(request.flags);
   RingCallTracker::RequestContext context;
   {
     const std::scoped_lock lock(mutex_);
-    polls_first = has_attempt_poll_ && (request.flags & O_NONBLOCK) == 0;
     context =
         GetTracker(request.is_write).RecordRequest(thread_id, request.extent.offset, polls_first);
   }
@@ -102,6 +100,7 @@ void RingOffsetGuard::FinishTransfer(const TransferPtr& transfer, std::uint64_t 
   if (!request.is_write) return;
   // A completed write is no evidence for a later request.
   std::erase_if(guard.submitted_writes_, [&](const RingTransfer& write) {
+    if (write.arguments.offset < 0) return false;
     const auto offset = static_cast<std::uint64_t>(write.arguments.offset);
     const std::uint64_t size = write.arguments.size;
     return size != 0 ? offset + size == request.extent.end() : offset == request.extent.offset;

@@ -63,7 +63,6 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   std::unique_ptr<fuse_pollhandle, void (*)(fuse_pollhandle*)> notification_{
       nullptr, fuse_pollhandle_destroy};
   bool has_ring_poll_ = false;
-  bool has_attempt_poll_ = false;
   std::uint64_t write_wait_count_ = 0;
   std::set<RingTransfer> submitted_writes_;
   std::deque<Extent> postponed_extents_;  // Of the requests that have got EAGAIN.

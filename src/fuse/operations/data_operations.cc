@@ -1,5 +1,6 @@
 #include "fuse/operations/data_operations.h"
 
+#include "base/scope_exit.h"
 #include "client/write/mode_change.h"
 #include "fuse/access/privilege_bits.h"
 #include "fuse/callers/call_restart.h"
@@ -92,7 +93,6 @@ bool RefuseCopyIfMappable(Request& request, const FileNode& node, const WriteCal
 
 Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
-  RecordAppendResult(handle, call, status);
   if (status.code() == kRestartError) {
     request.ReplyStatus(call.system_call.repeats_after_eagain ? EAGAIN : kRestartError);
     co_return Status();
@@ -243,7 +243,11 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   }
   SF_CO_RETURN_IF_ERROR(RefuseRestOfAppend(handle, call));
   if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
-  const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
+  Result<bool> is_written = Status(EINTR, "interrupted");
+  {
+    const ScopeExit record_result([&] { RecordAppendResult(handle, call, is_written.status()); });
+    is_written = co_await WriteOnOwnShard(shard, request, handle, call);
+  }
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());
   }

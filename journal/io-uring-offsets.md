@@ -1,0 +1,60 @@
+# io_uring offsets that the kernel does not advance
+
+## Problem
+
+`fuse_direct_IO` advances only its own copy of a call's offset. Linux 6.1 and 6.12 take that path with `O_DIRECT`, and many later kernels always. So
+[writes at offset -1 replace each other](bugs/io-uring-file-offset.md), and io_uring [continues a partial transfer at its first offset](bugs/io-uring-repeats-partial-transfer.md).
+The requests equal those of correct calls. Release 0.4.0 refused the ones that it recognized, and admitted the rest, so each gap in what `/proc` showed lost data silently.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `FUSE_ASYNC_DIO` | Not built. It does not advance the file offset, and a request then outlives its thread's call and the inode's lock. It does end partial transfers, so `RingCallTracker` can go if the flag is set later. |
+| Refuse all io_uring calls on those kernels | Exact, but fio and every program with explicit offsets would fail. Kept where `/proc` shows nothing. |
+| Admit an unknown request, and refuse a second one at its offset | Not built. The file offset is wrong after the first, and a program that rewrites a block fails. |
+| **Admit a request only with evidence that it is not at offset -1** | Chosen. |
+
+## Evidence
+
+An entry at offset -1 that fits the request gives `EIO`, except in the first two rows. Without any row, so does the request.
+
+| Evidence | Why it holds |
+|---|---|
+| The thread is no worker, and has not polled, or writes without `O_DIRECT` | From Linux 6.12 on, a poll precedes each attempt, except with `O_NONBLOCK`. Only workers make those writes. This needs no ptrace access. |
+| The thread is in a system call that makes this transfer | The call's number is not enough, since a linked entry can start at the end of any call. |
+| A ring has an entry with this offset and size | |
+| No descriptor of the file has this file offset | A call at offset -1 starts there. It does not count if the handle may be a registered file without a descriptor. |
+| The entry was in a ring during a poll | A program can reuse a slot before a worker makes the request. The submitting thread polls for such a write before it returns. |
+| The process has no ring | Yama hides the entries, but not the descriptors. |
+| With `O_NONBLOCK`, the request is repeated after `EAGAIN` without a poll | io_uring would have polled. `EIO` instead would fail every program that sets the flag on a regular file, on a mount in a container. |
+
+**What no mount can see.** The kernel keeps no record of a consumed entry, and a completed one stays in its slot. So an entry at offset -1 passes if the program overwrites it before its request, and
+either an older entry has exactly that file offset and size, or it has closed the descriptor, whose offset is not 0, and holds another one of the file. Only the refusal of all io_uring calls avoids that.
+With `O_DIRECT`, ext4 does not advance the file offset either: three overwrites of 4 KiB at offset -1 succeeded there, and left it at 0.
+
+## Continuations
+
+Matching a continuation by its offset and size cannot work, since another call of the batch can have both. But after a partial nonblocking attempt, its thread polls the file
+(`io_arm_poll_handler`), with an event mask that no other poll uses. A blocking attempt is not continued.
+
+- A worker then repeats the attempt at once, so its next request is the continuation.
+- Any other thread queues it behind the rest of its batch. So the mount sends a poll notification, and answers that the file is not ready. A notification carries no events,
+  so `io_poll_check_events` polls again, with a third mask, directly before the continuation.
+
+The mount refuses that request, and the call returns its short count. This needs no offsets, sizes or ptrace access.
+
+## Cost
+
+Counted, for a handle that io_uring uses on such a kernel: one more poll and one notification for a partial transfer, and one or two more reads of the rings for a write without `O_DIRECT`.
+Linux 6.1 now sends its polls too, 127 for such a write. A call with `O_NONBLOCK` reads two more files in `/proc`. No round trip or flush is added.
+
+Median latency of 100 calls of 4 KiB in ms, from three alternating runs. The mount could not probe, the build had `-O1`, and the 32 cores had a load of 20.
+
+| Call | Before | After |
+|---|---|---|
+| io_uring read | 1.59, 1.74, 1.67 | 1.95, 1.64, 1.50 |
+| io_uring write | 33.6, 31.1, 30.3 | 36.5, 34.6, 26.1 |
+| `pread` with `O_NONBLOCK` | 1.23, 0.87, 1.12 | 1.40, 1.06, 0.82 |
+
+The larger cost is the [calls that now fail](../docs/io-uring.md): appends at offset -1, and without ptrace access all of io_uring, and some calls with `O_DIRECT` or `O_NONBLOCK`.
