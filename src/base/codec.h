@@ -14,8 +14,8 @@
 #include "base/result.h"
 
 // Lists the members of a struct that Encode and Decode process, in format order. VisitFields passes
-// them all to one call of `visitor`. A std::tuple for each struct would double the time to parse
-// the protocol's headers.
+// them all to one call of `visitor`. A std::tuple for each struct would slow the compilation of
+// every file that includes a message.
 #define SF_FIELDS(...)                                              \
   auto VisitFields(auto&& visitor) { return visitor(__VA_ARGS__); } \
   auto VisitFields(auto&& visitor) const { return visitor(__VA_ARGS__); }

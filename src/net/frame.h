@@ -9,7 +9,7 @@
 
 namespace stripeflow {
 
-inline constexpr std::uint32_t kWireFormatVersion = 7;
+inline constexpr std::uint32_t kWireFormatVersion = 8;
 inline constexpr std::size_t kFrameHeaderSize = 24;
 inline constexpr std::size_t kMaxBodySize = 1 * kMiB;
 inline constexpr std::size_t kMaxPayloadSize = 1 * kMiB;
