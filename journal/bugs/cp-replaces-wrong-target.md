@@ -10,6 +10,7 @@
 **Fix.** A trailing slash needs a directory as the source or target. Any target that leads to a descriptor of the command is written through that descriptor, if it was inherited.
 A second independent model-run test then appended a large file to itself without end, so a descriptor of the source is refused.
 
-**Limit.** A path under `/proc` to a descriptor of another process counts as a symbolic link, so its file is replaced.
+A path under `/proc` to a descriptor of another process still counted as a symbolic link, so its file was replaced. Any link in `/proc` to a regular file is now refused as a target.
+Opening it, as GNU `cp` does, would truncate the file under the other process's offset.
 
-**Tests.** `FileToolsTest.ATrailingSlashCreatesOnlyADirectory` and `FileToolsTest.ACopyToADescriptorDoesNotReplaceItsFile`.
+**Tests.** `FileToolsTest.ATrailingSlashCreatesOnlyADirectory` and `FileToolsTest.ACopyToADescriptor*`.

@@ -43,6 +43,7 @@ class FileAccess {
 struct Symlink {
   std::string target;
   std::uint32_t uid = 0;
+  bool is_in_proc = false;
 };
 
 class FileSystem;

@@ -275,7 +275,7 @@ class LocalFileSystem final : public FileSystem {
     const ssize_t size = ::readlinkat(link.get(), "", target.data(), target.size());
     SF_RETURN_IF_ERROR(CheckCall(static_cast<int>(size), "read symbolic link", FormatPath(path)));
     target.resize(size);
-    return Symlink{std::move(target), status.st_uid};
+    return Symlink{std::move(target), status.st_uid, IsInProc(link)};
   }
 
   bool IsStream(const std::string& path) override {

@@ -46,6 +46,13 @@ class PathWalk {
     SF_ASSIGN_OR_RETURN(Location target,
                         FollowSymlinks({entry.directory, link->target}, stops_at_descriptor));
     SF_RETURN_IF_ERROR(CheckTarget(entry, *link, target));
+    if (stops_at_descriptor && link->is_in_proc &&
+        !target.directory->OpenDirectory(target.path).ok()) {
+      return MakeError(EBUSY,
+                       "{} is a file that a process has open, and would keep after its "
+                       "replacement; name {} if that is intended",
+                       entry.ToString(), target.ToString());
+    }
     return target;
   }
 

@@ -174,6 +174,21 @@ TEST_F(FileToolsTest, ACopyToADescriptorDoesNotReplaceItsFile) {
   EXPECT_TRUE(FailsWith(RunScript(R"("$0" cp sf:/file /dev/fd/3 3>&-)", ""), "/dev/fd/3"));
 }
 
+TEST_F(FileToolsTest, ACopyToADescriptorOfAnotherProcessIsRefused) {
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", WriteLocalFile("input", 100), "sf:/file"})));
+  for (const char* target : {"/proc/$$/fd/3", "/proc/$$/task/$$/fd/3"}) {
+    const std::string path = WriteLocalFile("output", 10);
+    const std::string script = fmt::format(
+        R"(exec 3>>"$1"; "$0" cp sf:/file {} || status=$?; printf x >&3; exit $status)", target);
+    EXPECT_TRUE(FailsWith(RunScript(script, path), "a process has open")) << target;
+    EXPECT_EQ(fs::file_size(path), 11) << target;
+  }
+  const std::string directory = cluster_.GetScratchPath("directory");
+  fs::create_directory(directory);
+  EXPECT_TRUE(IsOk(RunScript(R"(cd "$1" && "$0" cp sf:/file /proc/self/cwd)", directory)));
+  EXPECT_EQ(fs::file_size(directory + "/file"), 100);
+}
+
 TEST_F(FileToolsTest, ATrailingSlashCreatesOnlyADirectory) {
   const std::string path = WriteLocalFile("input", 100);
   EXPECT_TRUE(FailsWith(cluster_.Run({"cp", "-r", path, "sf:/missing/"}), "not a directory"));
