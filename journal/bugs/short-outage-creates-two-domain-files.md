@@ -13,6 +13,8 @@ The rebuild processes the files with one remaining domain last.
 
 **Cost.** Such a create waits for up to a lease after each change. The acting owner keeps the layouts of the deferred files in memory.
 
-**Open.** After that lease, a file still gets two domains, because dead servers must not stop every create. Its writes, and the end of the rebuild, then wait for a lost domain.
+**Second fix.** After that lease, a file still got two domains for good, while `is_protected` was true. The create now waits until a third domain returns, or the operator drains the dead servers.
+That removed the timer. The alternative was to add the dead servers as spares, but every truncate of the file would then wait for them. The wait needs two absent domains, which parity does not cover:
+one absent domain becomes a spare, since it can fail over.
 
-**Tests.** `TwoDomainFileTest`. `KnownFailoverIssueTest.FileFromALongOutageOfTwoDomainsIsWritableAfterALaterLoss` is an expected failure.
+**Tests.** `TwoDomainFileTest`.

@@ -784,7 +784,7 @@ TEST_F(FailoverTest, ServerThatIsRestartedAfterEachFailedStartFailsOver) {
 
 TEST_F(FailoverTest, CreateWaitsBrieflyForTheOtherServersOfAStartingCluster) {
   Start(kNeverRebuilds);
-  for (const std::uint32_t started_count : {config_.server_count, 2U}) {
+  for (const std::uint32_t started_count : {config_.server_count, 3U}) {
     for (const auto& server : scenario_->servers()) server->CutPower();
     scenario_->RunFor(20s);
     const auto create = scenario_->Start(

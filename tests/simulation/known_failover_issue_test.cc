@@ -75,19 +75,6 @@ TEST_F(KnownFailoverIssueTest, OldFileCanUseTheSpaceOfAddedServers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, old_capacity), "used_bytes");
 }
 
-TEST_F(KnownFailoverIssueTest, FileFromALongOutageOfTwoDomainsIsWritableAfterALaterLoss) {
-  config_.server_count = 4;
-  Start(kNeverRebuilds);
-  for (const ServerId id : {0, 1}) GetServer(id).Kill();
-  scenario_->RunFor(3 * config_.lease_duration);
-  file_ = &scenario_->CreateFile("/new");
-  for (const ServerId id : {0, 1}) GetServer(id).Start();
-  ASSERT_TRUE(scenario_->RunUntilHealthy());
-  GetServer(2).Kill();
-  const Status status = scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 1min));
-  test::ExpectKnownFailure(status.code(), /*failure=*/ETIMEDOUT, /*success=*/0);
-}
-
 // Release 0.3.0 gave each narrow file the next three servers as its spares. Only files that happen
 // to get such a layout are filled here.
 TEST_F(KnownFailoverIssueTest, ReserveCoversTheNarrowFilesOfAnEarlierRelease) {

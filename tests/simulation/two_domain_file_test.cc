@@ -58,10 +58,21 @@ TEST_F(TwoDomainFileTest, IsNotCreatedWhileTwoServersCannotReachTheMetadataServi
   ExpectFileToSurviveLoss();
 }
 
-TEST_F(TwoDomainFileTest, IsCreatedALeaseAfterTheLossOfTwoServers) {
+TEST_F(TwoDomainFileTest, IsNotCreatedDuringALongOutageOfTwoServers) {
+  Start(/*rebuild_delay=*/1min);
+  for (const ServerId id : {0, 1}) GetServer(id).Kill();
+  scenario_->RunFor(3 * config_.lease_duration);
+  CreateFileDuringOutage([&] {
+    for (const ServerId id : {0, 1}) GetServer(id).Start();
+  });
+  ExpectFileToSurviveLoss();
+}
+
+TEST_F(TwoDomainFileTest, IsCreatedOnceTwoLostServersAreDraining) {
   Start(kNeverRebuilds);
   for (const ServerId id : {0, 1}) GetServer(id).Kill();
   scenario_->RunFor(kHeartbeatInterval);
+  for (const ServerId id : {0, 1}) SetDraining(id, true);
   const Duration delay = scenario_->MeasureTime([&] { file_ = &scenario_->CreateFile("/new"); });
   EXPECT_LT(delay / 1ms, (config_.lease_duration + 2s) / 1ms);
   scenario_->Write(*file_, kWholeFile);

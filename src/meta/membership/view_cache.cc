@@ -110,9 +110,6 @@ Task<Status> ViewCache::Reload() {
         (earlier == nullptr || !earlier->HasLiveDisk())) {
       restart_end_time_ = clock_.Now() + settings().GetLeaseDuration();
     }
-    if (earlier == nullptr || earlier->HasLiveDisk() != server.HasLiveDisk()) {
-      liveness_change_end_time_ = clock_.Now() + settings().GetLeaseDuration();
-    }
   }
   view_ = std::make_shared<const ClusterView>(std::move(view));
   co_return Status();

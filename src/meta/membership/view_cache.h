@@ -28,8 +28,6 @@ class ViewCache {
   bool HasRecentRestart() const { return clock_.Now() < restart_end_time_; }
   // Whether a disk has just become live again. Others that were down with it may be about to.
   bool HasRecentRecovery() const { return clock_.Now() < recovery_end_time_; }
-  // Whether a disk has gone down or has become live within the last lease duration.
-  bool HasRecentLivenessChange() const { return clock_.Now() < liveness_change_end_time_; }
 
  private:
   Task<Status> Reload();
@@ -37,7 +35,6 @@ class ViewCache {
   const Clock& clock_;
   TimePoint restart_end_time_;
   TimePoint recovery_end_time_;
-  TimePoint liveness_change_end_time_;
   KeyValueStore& store_;
   std::shared_ptr<const ClusterView> view_;
   Semaphore reload_mutex_;

@@ -206,9 +206,10 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
     }
     SF_CO_ASSIGN_OR_RETURN(
         file.layout, ChooseLayout(*view, file.id, striping.stripe_size, striping.stripe_count));
-    if (views_.HasRecentLivenessChange() && LacksDomainOfDownServer(*view, file.layout)) {
+    if (LacksDomainOfDownServer(*view, file.layout)) {
       co_return MakeError(kMetaUnavailableError,
-                          "a new file waits up to a lease for a server of a third failure domain");
+                          "a new file waits for a server of a third failure domain; start one, or "
+                          "drain those that are down");
     }
     operation.Watch(kMembershipKey, view->revision);
   }
