@@ -1,5 +1,3 @@
-#include <sys/utsname.h>
-
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,8 +10,10 @@
 #include "net/tcp_network.h"
 #include "net/threaded_tcp_network.h"
 #include "protocol/placement.h"
+#include "protocol/process_identity.h"
 #include "protocol/shard_map.h"
 #include "server/membership/etcd_position_keeper.h"
+#include "server/membership/host_domain.h"
 #include "server/membership/registration.h"
 #include "server/membership/snapshot_file.h"
 #include "server/storage_server.h"
@@ -28,18 +28,12 @@ constexpr std::size_t kMaxNetworkThreadCount = 64;
 constexpr int kFailingDiskStatus = 3;
 constexpr Duration kMinServiceTime = 60min;
 
-Result<std::string> GetHostName() {
-  utsname names{};
-  if (::uname(&names) != 0) return MakeSystemError("uname");
-  return std::string(names.nodename);
-}
-
 class ServerCommand : public Command {
  public:
   void DefineOptions(OptionSet& options) override {
     options.AddInteger("id", server_options_.server_id, "Server id", 0, kNoServer - 1).Require();
     options.AddPath("data-directory", data_directory_, "Directory on this server's disk").Require();
-    options.AddSize("capacity", store_options_.capacity, "Size limit of the log", 1);
+    options.AddSize("capacity", store_options_.capacity, "Size limit of the log", 1).Require();
     options.AddStringList("meta", server_options_.meta_addresses, "Metadata services")
         .SetValueName("HOST:PORT,...")
         .Require();
@@ -83,9 +77,8 @@ class ServerCommand : public Command {
       SF_RETURN_IF_ERROR(ValidateAddress(address).WithContext("--meta"));
     }
     SF_RETURN_IF_ERROR(ValidateAddress(server_options_.listen_address).WithContext("--listen"));
-    if (server_options_.failure_domain.empty()) {
-      SF_ASSIGN_OR_RETURN(server_options_.failure_domain, GetHostName());
-    }
+    has_default_domain_ = server_options_.failure_domain.empty();
+    if (has_default_domain_) server_options_.domain_boot_id = GetOwnProcessIdentity().boot_id;
     // Otherwise every client process would look up every server's name.
     server_options_.advertised_address = MakeAddressNumeric(server_options_.advertised_address);
     server_options_.flows.read_pool_size = store_options_.read_cache_size / 2;
@@ -157,6 +150,10 @@ class ServerCommand : public Command {
     server_options_.peer_position_file = peer_position_file.get();
     while (true) {
       SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchView(loop, network));
+      if (has_default_domain_) {
+        SF_CO_ASSIGN_OR_RETURN(server_options_.failure_domain,
+                               GetHostDomain(view, server_options_.server_id));
+      }
       store_options_.chunk_size = view.settings.chunk_size;
       store_options_.records_commits_in_superblock =
           view.settings.redundancy != Redundancy::kParity;
@@ -204,6 +201,7 @@ class ServerCommand : public Command {
   }
 
   StorageServer* server_ = nullptr;  // While it runs.
+  bool has_default_domain_ = false;
   bool is_stop_requested_ = false;
   bool has_failing_disk_ = false;
   bool is_replaced_ = false;  // The registration was refused, since another disk has the server id.

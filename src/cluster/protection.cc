@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "net/socket_address.h"
 #include "protocol/placement.h"
 
 namespace stripeflow {
@@ -31,6 +32,25 @@ std::string FindServerExposure(const ClusterView& view, const ServerSnapshot& se
   return "";
 }
 
+// With one name for all servers, each disk is a domain, which does not cover the loss of a host.
+std::string FindSharedNameExposure(const ClusterView& view) {
+  if (view.CountDomains() != 1) return "";
+  std::set<std::string> hosts;
+  std::size_t server_count = 0;
+  std::string name;
+  for (const ServerInfo& server : view.servers) {
+    const Result<SocketAddress> address = ResolveAddress(server.address, /*allows_lookup=*/false);
+    if (server.IsActing() || (address.ok() && address->IsLoopback())) continue;
+    hosts.insert(server.address.substr(0, server.address.rfind(':')));
+    ++server_count;
+    name = server.domain.name;
+  }
+  if (hosts.size() <= 1 || hosts.size() == server_count) return "";
+  return fmt::format(
+      "servers at {} IP addresses all have the failure domain {}; set failure_domain for each host",
+      hosts.size(), name);
+}
+
 std::string FindExposure(const ClusterSnapshot& snapshot) {
   if (!snapshot.metadata_status.ok()) return "the metadata service does not answer";
   if (snapshot.settings.redundancy != Redundancy::kParity) return "the cluster has no parity";
@@ -41,7 +61,7 @@ std::string FindExposure(const ClusterSnapshot& snapshot) {
       if (!exposure.empty()) return exposure;
     }
   }
-  return "";
+  return FindSharedNameExposure(snapshot.view);
 }
 
 }  // namespace

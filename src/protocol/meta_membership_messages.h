@@ -263,11 +263,14 @@ struct RegisterRequest {
   // After kShardMovedError. It fails with kSupersededError if another disk has registered since.
   bool is_returning = false;
   std::string failure_domain;  // Empty leaves it unchanged.
+  // The host's boot id, unless `failure_domain` is configured. A change of that name then also
+  // applies to the servers that have registered the earlier name since the same boot.
+  std::string domain_boot_id;
   EtcdWitness witness;
   RequestId request_id;
   SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, disk_incarnation, position,
             has_lost_records, accepts_data_loss, expected_incarnation, acting_owner, is_returning,
-            failure_domain, witness, request_id)
+            failure_domain, domain_boot_id, witness, request_id)
 };
 
 // A deletion or a truncate, as the update that each server of the file's server set merges.

@@ -53,6 +53,7 @@ struct ServerOptions {
   SecretKey cluster_key{};
   // Servers with the same name may be lost together (I19).
   std::string failure_domain;
+  std::string domain_boot_id;  // See RegisterRequest.
   // Refuses to start unless the cluster already has `server_id`.
   bool is_replacement = false;
   // Admits a stale disk whose loss no parity covers. The lost data then reads as EIO.

@@ -64,6 +64,14 @@ TEST(UsageTest, ABadConfigFileIsReportedWithItsLine) {
                         path + ":1: id: unknown key"));
 }
 
+TEST(UsageTest, AServerNeedsItsCapacity) {
+  const TemporaryDirectory directory;
+  EXPECT_TRUE(FailsWith(
+      RunStripeflow({"server", "--id", "0", "--data-directory", directory.GetPath("data"), "--meta",
+                     "127.0.0.1:1", "--key-file", directory.GetPath("missing.key")}),
+      "--capacity"));
+}
+
 TEST(UsageTest, EveryCommandHasHelpWithExamples) {
   std::istringstream lines(RunStripeflow({"--help"}).output);
   int command_count = 0;

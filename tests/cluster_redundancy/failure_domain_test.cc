@@ -31,6 +31,44 @@ TEST(FailureDomainTest, SurvivesTheLossOfAllDisksOfOneHostUnderLoad) {
   EXPECT_EQ(cluster.GetStatus()["is_protected"], true);
 }
 
+TEST(FailureDomainTest, ARenamedHostStaysOneDomain) {
+  const TestCluster cluster(GetClusterArguments(3));
+  const auto make_command = [&](const std::string& host_name, const Arguments& options) {
+    Arguments command = {"unshare",
+                         "--map-root-user",
+                         "--uts",
+                         "sh",
+                         "-c",
+                         R"(hostname "$0" && exec "$@")",
+                         host_name,
+                         STRIPEFLOW_EXECUTABLE,
+                         "server",
+                         "--config",
+                         cluster.directory().GetConfigPath(Server(1))};
+    command.insert(command.end(), options.begin(), options.end());
+    return command;
+  };
+  const auto list_domains = [&](std::size_t server_count) {
+    Arguments names;
+    EXPECT_TRUE(WaitUntil([&] {
+      names.clear();
+      const nlohmann::json status = cluster.GetStatus();
+      for (const nlohmann::json& server : status["servers"]) {
+        if (server["state"] == "healthy") names.push_back(server["failure_domain"]);
+      }
+      return names.size() == server_count;
+    }));
+    return names;
+  };
+  cluster.Stop(Server(1));
+  const Subprocess restarted_server(make_command("second", {}));
+  EXPECT_EQ(list_domains(3), Arguments(3, "second"));
+  const Subprocess added_server(
+      make_command("third", {"--id", "3", "--listen", "127.0.0.1:0", "--data-directory",
+                             cluster.GetScratchPath("added")}));
+  EXPECT_EQ(list_domains(4), Arguments(4, "second"));
+}
+
 TEST(FailureDomainTest, RegroupsTheDataOfOneHostForNewDomains) {
   const TestCluster cluster(GetClusterArguments(4));
   EXPECT_EQ(cluster.GetStatus()["failure_domain_count"], 4);

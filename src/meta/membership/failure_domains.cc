@@ -33,6 +33,23 @@ Task<Result<bool>> EndsSingleDomain(Operation& operation, const ClusterView& vie
   co_return next_file_id.exists();
 }
 
+// A running server does not report that its host was renamed, so the first to restart does.
+Task<Status> RenameHost(Operation& operation, ViewCache& views, const RegisterRequest& request,
+                        const std::string& old_name) {
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
+  for (const ServerInfo& peer : view->servers) {
+    if (peer.id == request.server || peer.domain.configured_name != old_name) continue;
+    SF_CO_ASSIGN_OR_RETURN(const auto record,
+                           co_await operation.Read<ServerRecord>(kServers.GetKey(peer.id)));
+    if (!record.value.lock_identity.starts_with(request.domain_boot_id)) continue;
+    SF_CO_ASSIGN_OR_RETURN(auto domain,
+                           co_await operation.Read<ServerDomain>(kDomains.GetKey(peer.id)));
+    domain.value.configured_name = request.failure_domain;
+    WriteDomain(operation, peer.id, domain.value);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> RegisterDomain(Operation& operation, ViewCache& views, const RegisterRequest& request,
@@ -42,6 +59,9 @@ Task<Status> RegisterDomain(Operation& operation, ViewCache& views, const Regist
                          co_await operation.Read<ServerDomain>(kDomains.GetKey(request.server)));
   ServerDomain& domain = stored.value;
   if (domain.configured_name == request.failure_domain) co_return Status();
+  if (!request.domain_boot_id.empty() && !domain.name.empty()) {
+    SF_CO_RETURN_IF_ERROR(co_await RenameHost(operation, views, request, domain.configured_name));
+  }
   domain.configured_name = request.failure_domain;
   if (domain.name.empty()) {
     SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());

@@ -96,6 +96,7 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
                           .witness = ReadStoredWitness(store)};
   request.witness.last_change = *options.last_etcd_change;
   request.failure_domain = options.failure_domain;
+  request.domain_boot_id = options.domain_boot_id;
   SF_CO_ASSIGN_OR_RETURN(request.address,
                          GetAdvertisedAddress(options.advertised_address, bound_address));
   request.acting_owner = options.acting_owner;

@@ -21,5 +21,25 @@ TEST(ProtectionTest, FileWithinOneDomainLeavesARegroupedClusterExposed) {
               testing::HasSubstr("server 1 has a file within one failure domain"));
 }
 
+TEST(ProtectionTest, HostsWithOneNameAndSeveralDisksAreExposed) {
+  const auto get_exposure = [](const std::vector<std::string>& addresses) {
+    ClusterSnapshot snapshot;
+    for (const std::string& address : addresses) {
+      const ServerInfo info{.id = static_cast<ServerId>(snapshot.servers.size()),
+                            .address = address,
+                            .is_live = true,
+                            .domain = {"localhost", "localhost"},
+                            .domain_id = 0};
+      snapshot.view.servers.push_back(info);
+      snapshot.servers.push_back({info, ServerStatus{.state = ServerState::kHealthy}});
+    }
+    return AssessProtection(snapshot).exposure;
+  };
+  EXPECT_EQ(get_exposure({"192.0.2.1:1", "192.0.2.1:2"}), "");
+  EXPECT_EQ(get_exposure({"192.0.2.1:1", "192.0.2.2:1"}), "");
+  EXPECT_THAT(get_exposure({"192.0.2.1:1", "192.0.2.1:2", "192.0.2.2:1"}),
+              testing::HasSubstr("2 IP addresses all have the failure domain localhost"));
+}
+
 }  // namespace
 }  // namespace stripeflow
