@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
 
@@ -53,6 +51,17 @@ TEST_F(UnreplicatedMarkTest, IsCopiedByTheReadThatSeesIt) {
   EXPECT_EQ(scenario_.GetSize(file_, 1), kWriteEnd);
 }
 
+TEST_F(UnreplicatedMarkTest, IsNotReturnedWhileNoOtherDomainCanTakeACopy) {
+  for (const auto& server : scenario_.servers()) server->SetPaused(server.get() != &home_);
+  const auto read = scenario_.Start(scenario_.client().Read(file_, {{0, kWriteEnd}}, kLongTimeout));
+  scenario_.RunFor(2s);
+  EXPECT_FALSE(read->has_value());
+  for (const auto& server : scenario_.servers()) server->SetPaused(false);
+  SF_EXPECT_OK(scenario_.Wait(read));
+  home_.CutPower();
+  EXPECT_EQ(scenario_.GetSize(file_, 1), kWriteEnd);
+}
+
 TEST_F(UnreplicatedMarkTest, IsCopiedByItsServer) {
   scenario_.RunFor(3s);
   ExpectSameSizeWithoutTheHome();
@@ -101,14 +110,13 @@ class TwoServerMarkTest : public UnreplicatedMarkTest {
   TwoServerMarkTest() : UnreplicatedMarkTest({.server_count = 2}) {}
 };
 
-// A known issue: the query cannot tell the mark from an acknowledged one, and must not wait.
-TEST_F(TwoServerMarkTest, SizeThatWasReturnedWithoutTheSecondServerSurvivesAFailover) {
+// The home would be in the same state after an acknowledged write, whose size must be available.
+TEST_F(TwoServerMarkTest, QueryDoesNotWaitForTheOnlyOtherDomain) {
   mirror_.SetPaused(true);
   EXPECT_EQ(scenario_.GetSize(file_, 0), kWriteEnd);
-  home_.CutPower();
   mirror_.SetPaused(false);
-  const std::uint64_t later_size = scenario_.GetSize(file_, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_size, kWriteEnd), "later_size");
+  scenario_.RunFor(3s);
+  ExpectSameSizeWithoutTheHome();
 }
 
 // Each server has other marks of the file than its neighbors, which they do not need.

@@ -5,6 +5,31 @@
 #include "protocol/mark_messages.h"
 
 namespace stripeflow::client {
+namespace {
+
+// Returns kNoServer if the file has only one other domain, and that does not answer. It may have
+// the second copy of an acknowledged mark, so waiting would let a single fault block the query.
+Task<Result<ServerId>> ChooseTarget(Call& call, ServerSelector& selector,
+                                    std::vector<ServerId> excluded,
+                                    const std::vector<ServerId>& failed_targets) {
+  const std::vector<ServerId> preferred = selector.ListPreferred(excluded);
+  if (!preferred.empty()) co_return ChooseServer(call, preferred);
+  std::vector<ServerId> disks = call.layout().servers;
+  std::erase_if(disks, [&](ServerId id) {
+    const ServerInfo* server = call.engine().meta.cached_view()->FindServer(id);
+    return server == nullptr || server->shard.is_rebuilt;
+  });
+  if (call.GetPlacement().CountDomains(disks) > 2) {
+    co_return co_await selector.ChooseFallback(std::move(excluded));
+  }
+  disks = ExcludeServers(ExcludeServers(std::move(disks), std::move(excluded)), failed_targets);
+  std::erase_if(disks, [&](ServerId id) {
+    return call.servers().IsActing(id) || !call.servers().GetLink(id).CheckResponsive();
+  });
+  co_return ChooseServer(call, disks);
+}
+
+}  // namespace
 
 void ReportedSizes::AddReply(ServerId server, const SizeReply& reply) {
   if (reply.truncate_revision < truncate_revision_) return;
@@ -29,11 +54,17 @@ std::uint64_t ReportedSizes::GetMaximum() const {
 Task<Result<bool>> ReportedSizes::ReplicateMaximum() {
   const Revision revision = truncate_revision_;
   const Report source = maximum_;
-  const std::vector<ServerId> excluded = call_.GetPlacement().ExpandToDomains({source.server});
+  const Placement placement = call_.GetPlacement();
+  // An acting owner has the marks from an unknown disk.
+  std::vector<ServerId> holders;
+  if (!call_.servers().IsActing(source.server)) holders.push_back(source.server);
   ServerSelector selector(call_);
   ReplicateMarksRequest request;
-  while (true) {
-    const ServerId target = ChooseServer(call_, selector.ListPreferred(excluded));
+  std::vector<ServerId> failed_targets;
+  while (holders.size() < 2) {
+    SF_CO_ASSIGN_OR_RETURN(
+        const ServerId target,
+        co_await ChooseTarget(call_, selector, placement.ExpandToDomains(holders), failed_targets));
     if (target == kNoServer) break;
     if (request.files.empty()) {
       FailoverWatch watch = selector.MakeWatch(source.server);
@@ -49,8 +80,8 @@ Task<Result<bool>> ReportedSizes::ReplicateMaximum() {
     FailoverWatch watch = selector.MakeWatch(target);
     const Result<EmptyReply> reply = co_await watch.Run(
         CallServer(call_, target, "copy of size marks", request, RetryPolicy::kOnlyBusy));
-    if (reply.ok()) break;
-    SF_CO_RETURN_IF_ERROR(selector.RecordFailure(target, reply.status()));
+    (reply.ok() ? holders : failed_targets).push_back(target);
+    if (!reply.ok()) SF_CO_RETURN_IF_ERROR(selector.RecordFailure(target, reply.status()));
   }
   call_.known_size().Merge(revision, source.size);
   co_return true;
