@@ -90,6 +90,17 @@ TEST_F(FileOracleTest, SizeIsTheLargestAcknowledgedEndSinceTheLastTruncate) {
   EXPECT_FALSE(AcceptsBytes(truncated));
 }
 
+TEST_F(FileOracleTest, ExtensionRevealsNoByteThatWasPastTheSize) {
+  Mutation& write = StartWrite();
+  Acknowledge(StartTruncate(0));
+  Acknowledge(write);
+  EXPECT_TRUE(AcceptsBytes(write.start));
+  EXPECT_TRUE(AcceptsSize(0));
+  Acknowledge(Start(Mutation::Type::kExtend, kSize));
+  EXPECT_FALSE(AcceptsBytes(write.start));
+  EXPECT_TRUE(AcceptsBytes(0));
+}
+
 TEST_F(FileOracleTest, FailedTruncateDoesNotShrinkALaterWrite) {
   Fail(StartTruncate(0));
   Acknowledge(StartWrite());

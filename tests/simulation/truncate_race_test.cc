@@ -1,3 +1,4 @@
+#include "client/write/write_versions.h"
 #include "simulation/scenario.h"
 
 namespace stripeflow::simulation {
@@ -15,6 +16,14 @@ class TruncateRaceTest : public RedundancyTest {
     co_return Status();
   }
 
+  static void ExpectExtensionToAddZeros(Scenario& scenario, TrackedFile& file) {
+    const std::uint64_t size = scenario.GetSize(file, 1);
+    SF_EXPECT_OK(scenario.Run(scenario.client(1).Extend(file, 3 * kStripeSize, kLongTimeout)));
+    const ByteVector bytes = scenario.Read(file, {size, 3 * kStripeSize}, 1);
+    EXPECT_EQ(std::ranges::count(bytes, std::byte{0}), 3 * kStripeSize - size);
+  }
+
+  static constexpr Extent kTwoUnits = {0, 2 * kStripeSize};
   static constexpr Extent kFirstWrite = {0, 100};
   static constexpr Extent kSecondWrite = {kStripeSize, 100};
 };
@@ -33,6 +42,64 @@ TEST_P(TruncateRaceTest, TruncateNeverSparesOneWriteAndCutsALaterOne) {
   SF_EXPECT_OK(scenario.Wait(truncate));
   const std::uint64_t size = scenario.GetSize(file, 1);
   EXPECT_TRUE(size == 0 || size == kSecondWrite.offset + kSecondWrite.size) << size;
+}
+
+TEST_P(TruncateRaceTest, ExtensionRevealsNoByteOfAWriteThatWasCutOnOneServer) {
+  for (const std::uint64_t late_offset : {0U, kStripeSize}) {
+    for (const bool has_earlier_write : {false, true}) {
+      SCOPED_TRACE(
+          fmt::format("late_offset={} has_earlier_write={}", late_offset, has_earlier_write));
+      Scenario scenario(config_);
+      TrackedFile& file = scenario.CreateFile();
+      if (has_earlier_write) scenario.Write(file, kTwoUnits);
+      const std::string& late_host = scenario.GetHome(file, late_offset).host();
+      scenario.fabric().Partition("client0", late_host);
+      const auto write = scenario.Start(scenario.client().Write(file, {kTwoUnits}, kLongTimeout));
+      scenario.RunFor(100ms);
+      SF_EXPECT_OK(scenario.Run(scenario.client(1).Truncate(file, 0, kLongTimeout)));
+      scenario.fabric().Heal("client0", late_host);
+      SF_EXPECT_OK(scenario.Wait(write));
+      ExpectExtensionToAddZeros(scenario, file);
+    }
+  }
+}
+
+TEST_P(TruncateRaceTest, ExtensionRevealsNoByteOfAWriteWhoseHomeRestartedAfterTheTruncate) {
+  Scenario scenario(config_);
+  TrackedFile& file = scenario.CreateFile();
+  ServerNode& late_server = scenario.GetHome(file, 0);
+  scenario.fabric().Partition("client0", late_server.host());
+  const auto write = scenario.Start(scenario.client().Write(file, {kTwoUnits}, kLongTimeout));
+  scenario.RunFor(100ms);
+  SF_EXPECT_OK(scenario.Run(scenario.client(1).Truncate(file, 0, kLongTimeout)));
+  late_server.Kill();
+  late_server.Start();
+  scenario.fabric().HealAll();
+  SF_EXPECT_OK(scenario.Wait(write));
+  ExpectExtensionToAddZeros(scenario, file);
+}
+
+TEST_P(TruncateRaceTest, SizeCoversTheBytesOfABufferedWriteThatWasCutOnOneServer) {
+  Scenario scenario(config_);
+  TrackedFile& file = scenario.CreateFile();
+  ClientEngine& engine = scenario.client().engine();
+  const EngineFilePtr open_file = *engine.OpenFile(file.handle);
+  const ByteVector data(kTwoUnits.size, std::byte{1});
+  const TimePoint deadline = scenario.simulator.Now() + kLongTimeout;
+  const auto write_back = [&]() -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(const WriteVersions versions,
+                           co_await engine.FetchWriteVersions(open_file, kTwoUnits, deadline));
+    const std::vector<WriteExtent> extents = {{0, data}};
+    co_return co_await engine.WriteBack(open_file, extents, &versions, deadline);
+  };
+  const std::string& late_host = scenario.GetHome(file, 0).host();
+  scenario.fabric().Partition("client0", late_host);
+  const auto write = scenario.Start(write_back());
+  scenario.RunFor(100ms);
+  SF_EXPECT_OK(scenario.Run(scenario.client(1).Truncate(file, 0, kLongTimeout)));
+  scenario.fabric().Heal("client0", late_host);
+  SF_EXPECT_OK(scenario.Wait(write));
+  EXPECT_EQ(*scenario.Run(engine.GetSize(open_file, deadline)), kTwoUnits.size);
 }
 
 TEST_P(TruncateRaceTest, TruncateFinishesWhileTheFileIsWrittenContinuously) {

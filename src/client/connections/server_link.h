@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -49,6 +50,10 @@ class ServerLink {
   bool CheckResponsive();
   void MarkUnresponsive();
 
+  // The highest version that this client has seen the server grant to a write of any file.
+  Version known_version() const { return known_version_; }
+  void RecordVersion(Version version) { known_version_ = std::max(known_version_, version); }
+
   // Asks for new load reports, unless a probe is already in flight.
   void StartProbe();
 
@@ -64,6 +69,7 @@ class ServerLink {
   Channel& channel_;
   std::array<Semaphore, 3> windows_;
   TimePoint backlog_start_time_;
+  Version known_version_ = 0;
 
   std::size_t request_count_ = 0;
   TimePoint silence_start_time_;

@@ -115,8 +115,9 @@ WriteBatcher::Entry::~Entry() {
   }
 }
 
-Task<Status> WriteBatcher::Entry::Commit(SizeMark mark) {
+Task<Status> WriteBatcher::Entry::Commit(SizeMark mark, std::vector<SizeMark> other_marks) {
   mark_ = mark;
+  other_marks_ = std::move(other_marks);
   batcher_.AddWaitingEntry(*this);
   if (!mark_request_) co_await batch_started_.Wait();
   TaskGroup steps(batcher_.loop_);
@@ -130,7 +131,7 @@ Task<Status> WriteBatcher::Entry::Commit(SizeMark mark) {
 
 Task<Status> WriteBatcher::Entry::CommitMark() {
   const bool is_durable = co_await mark_request_->Wait();
-  if (!is_durable) co_return co_await WriteSizeMark(slice_.call, mark_);
+  if (!is_durable) co_return co_await WriteSizeMark(slice_.call, mark_, other_marks_);
   const std::set<ServerId>& servers = mark_request_->mark_servers;
   slice_.call.notifying_servers().insert(servers.begin(), servers.end());
   co_return Status();
@@ -181,6 +182,7 @@ void WriteBatcher::StartBatch(FileQueue& queue) {
   for (Entry* entry : entries) {
     MoveEntry(*entry, queue.others);
     state.Merge({.marks = {entry->mark_}});
+    state.Merge({.marks = entry->other_marks_});
     request->AddWrite(entry->slice_);
     entry->mark_request_ = request;
     entry->batch_started_.NotifyAll();

@@ -32,8 +32,9 @@ class WriteBatcher {
     // Whether the previous such write was still in progress at its start. Otherwise it plans its
     // own groups.
     bool is_batched() const { return is_batched_; }
-    // Makes the parity and `mark` durable. Call it when the data is, and only if `is_batched()`.
-    Task<Status> Commit(SizeMark mark);
+    // Makes the parity and the marks durable, as WriteSizeMark does. Call it when the data is, and
+    // only if `is_batched()`.
+    Task<Status> Commit(SizeMark mark, std::vector<SizeMark> other_marks);
 
    private:
     friend class WriteBatcher;
@@ -48,6 +49,7 @@ class WriteBatcher {
     std::list<Entry*>* list_;
     std::list<Entry*>::iterator position_;
     SizeMark mark_;
+    std::vector<SizeMark> other_marks_;
     Condition batch_started_;
     // One for each fragment, in the order of the slice.
     std::vector<std::shared_ptr<SharedRequest>> parity_requests_;

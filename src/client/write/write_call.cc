@@ -62,7 +62,7 @@ class WriteCall {
     order_.SetStartTime(versions.start_time);
     for (const auto& [home, reply] : versions.grants) grants_[home] = reply.grant;
     for (const auto& [home, end] : versions.end_offsets) {
-      if (home != mark_.home) other_marks_.push_back({home, grants_.at(home).mark_version, end});
+      if (home != mark_.home) AddOtherMark({home, grants_.at(home).mark_version, end});
     }
   }
 
@@ -91,6 +91,7 @@ class WriteCall {
 
   Task<Status> Run() {
     SF_CO_RETURN_IF_ERROR(co_await call_.servers().LoadView(call_.deadline()));
+    RecordKnownVersions();
     WriteConfirmer& confirmer = call_.engine().write_confirmer;
     confirmer.BeginWrite();
     const ScopeExit end_write([&] { confirmer.EndWrite(); });
@@ -118,6 +119,11 @@ class WriteCall {
   }
 
  private:
+  struct KnownVersion {
+    ServerId home = 0;
+    Version version = 0;
+  };
+
   bool IsLastByteTaken(const Share<WriteExtent>& share) const {
     return share.home() == mark_.home && share.remaining_size() == 0;
   }
@@ -146,8 +152,7 @@ class WriteCall {
       slice.shares.back().logs_write_time = !call_.has_parity();
     });
     std::optional<WriteBatcher::Entry> batch_entry;
-    if (call_.has_parity() && slice.size == total_size_ && other_marks_.empty() &&
-        WriteBatcher::IsSmall(slice)) {
+    if (call_.has_parity() && slice.size == total_size_ && WriteBatcher::IsSmall(slice)) {
       batch_entry.emplace(call_.engine().write_batcher, slice);
     }
     const bool is_batched = batch_entry && batch_entry->is_batched();
@@ -174,10 +179,10 @@ class WriteCall {
     if (!slice.groups.empty()) {
       call_.engine().data_latency.AddSample(call_.loop().Now() - slice.start_time);
     }
-    if (last_share != nullptr) FinishMark(*last_share);
+    for (const PendingShare& share : slice.shares) AddShareMark(share, &share == last_share);
     if (is_batched) {
       writes_mark_ = false;
-      protection.Spawn(batch_entry->Commit(mark_));
+      protection.Spawn(batch_entry->Commit(mark_, std::exchange(other_marks_.marks, {})));
     }
     call_.statistics().written_byte_count += slice.size;
     SF_CO_RETURN_IF_ERROR(co_await protection.Wait());
@@ -194,21 +199,48 @@ class WriteCall {
     }
   }
 
-  // `share` has the write's last byte, and is acknowledged.
-  void FinishMark(const PendingShare& share) {
+  // Every version that a home issues from now on is higher. Its earlier incarnations have ended
+  // (I12).
+  void RecordKnownVersions() {
+    const auto& view = call_.engine().meta.cached_view();
+    known_versions_.reserve(slicer_.shares().size());
+    for (const auto& share : slicer_.shares()) {
+      const ServerInfo* server = view ? view->FindServer(share.home()) : nullptr;
+      const Version first_version = MakeStamp(server != nullptr ? server->incarnation : 0, 0);
+      const Version granted_version = call_.servers().GetLink(share.home()).known_version();
+      known_versions_.push_back({share.home(), std::max(first_version, granted_version)});
+    }
+  }
+
+  void AddOtherMark(const SizeMark& mark) { other_marks_.Merge({.marks = {mark}}); }
+
+  // `share` is acknowledged. A truncate can spare it and cut the last byte only if its home has
+  // raised `mark_version` since the start of Run. See specs/share_marks.pml.
+  void AddShareMark(const PendingShare& share, bool has_last_byte) {
     SF_CHECK(share.grant.has_value());
-    mark_.version = share.grant->mark_version;
+    const Version mark_version = share.grant->mark_version;
+    call_.servers().GetLink(share.home).RecordVersion(share.grant->version);
+    if (!has_last_byte) {
+      // No truncate lies between an append's versions. A buffered write has a mark for each home.
+      if (grants_.empty() &&
+          mark_version >
+              std::ranges::find(known_versions_, share.home, &KnownVersion::home)->version) {
+        AddOtherMark({share.home, mark_version, mark_.end});
+      }
+      return;
+    }
+    mark_.version = mark_version;
     // With parity, the second copy of the home's mark may be missing. See specs/covered_marks.pml.
     const bool is_covered =
         !call_.has_parity() && share.durable_mark && share.durable_mark->Dominates(mark_);
-    writes_mark_ = (!share.mark_end && !is_covered) || !other_marks_.empty();
+    writes_mark_ = !share.mark_end && !is_covered;
   }
 
   void AddDurableBytes(std::uint64_t size) {
     durable_size_ += size;
     SF_CHECK(durable_size_ <= total_size_);  // I7
-    if (durable_size_ == total_size_ && writes_mark_) {
-      tasks_.Spawn(WriteSizeMark(call_, mark_, other_marks_));
+    if (durable_size_ == total_size_ && (writes_mark_ || !other_marks_.marks.empty())) {
+      tasks_.Spawn(WriteSizeMark(call_, mark_, other_marks_.marks));
     }
   }
 
@@ -221,7 +253,9 @@ class WriteCall {
   std::uint64_t total_size_;
   std::uint64_t durable_size_ = 0;
   SizeMark mark_;
-  std::vector<SizeMark> other_marks_;  // See WriteVersions::end_offsets.
+  // They keep the size if a truncate removes `mark_` but spares other bytes.
+  FileState other_marks_;
+  std::vector<KnownVersion> known_versions_;  // At the start of Run.
   TaskGroup tasks_;
 };
 
@@ -260,9 +294,9 @@ Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   const Layout& layout = call.layout();
   WriteVersions versions{.start_time = call.loop().Now()};
-  versions.end_offsets[layout.servers[layout.GetStripeIndex(extent.end() - 1)]] = extent.end();
   TaskGroup fetches(call.loop());
   for (const ServerId home : ListHomes(layout, extent)) {
+    versions.end_offsets[home] = extent.end();
     fetches.Spawn(FetchBufferedGrant(call, home, extent.end(), versions.grants[home]));
   }
   SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());

@@ -6,7 +6,6 @@ namespace stripeflow {
 
 bool WriteVersions::CanMerge(const WriteVersions& later,
                              const std::map<ServerId, Version>& used_versions) const {
-  if (end_offsets.size() >= kMaxFlowChunkCount) return false;  // The limit of a MarkRequest.
   return std::ranges::all_of(later.grants, [&](const auto& entry) {
     const auto own = grants.find(entry.first);
     if (own == grants.end()) return true;

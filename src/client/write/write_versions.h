@@ -16,7 +16,7 @@ struct WriteVersions {
   void Merge(const WriteVersions& later);
 
   std::map<ServerId, BufferedGrant> grants;  // By home.
-  // By the home of their last byte, the highest end of the writes. Each needs a size mark, since a
+  // By home, the highest end of the writes that have bytes there. Each needs a size mark, since a
   // truncate may be ordered between the versions of two homes.
   std::map<ServerId, std::uint64_t> end_offsets;
   TimePoint start_time = TimePoint::max();  // Before the first grant.

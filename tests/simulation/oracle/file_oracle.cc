@@ -91,7 +91,11 @@ std::vector<FileOracle::Entry*> FileOracle::ListByteCandidates(const Query& quer
              (entry->type == Type::kWrite && later->type == Type::kWrite &&
               entry->client_id == later->client_id);
     };
-    if (std::ranges::none_of(later_effective_entries, supersedes)) candidates.push_back(entry);
+    const std::optional<Observation>& part = entry->truncated_part;
+    const bool is_truncated = part && part->time < query.start && Contains(part->range, offset);
+    if (!is_truncated && std::ranges::none_of(later_effective_entries, supersedes)) {
+      candidates.push_back(entry);
+    }
     if (IsAcknowledgedBefore(*entry, query) || (query.is_monotonic && read_time < query.start)) {
       later_effective_entries.push_back(entry);
     }
@@ -151,7 +155,26 @@ Status FileOracle::CheckSize(const Query& query, std::uint64_t minimum, std::uin
   if (match_count == 1 && !source.is_acknowledged) {
     for (const Extent& extent : source.extents) source.observations.push_back({extent, query.end});
   }
+  RecordTruncatedParts(query, maximum);
   return {};
+}
+
+void FileOracle::RecordTruncatedParts(const Query& query, std::uint64_t maximum_size) {
+  // Some servers may not have applied a truncate that is not acknowledged.
+  Tick unacknowledged_truncate_end = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.type == Type::kTruncate && !IsAcknowledgedBefore(entry, query)) {
+      unacknowledged_truncate_end = std::max(unacknowledged_truncate_end, entry.end);
+    }
+  }
+  for (Entry& entry : entries_) {
+    const std::uint64_t end =
+        entry.truncated_part ? entry.truncated_part->range.offset : entry.size;
+    if (entry.type == Type::kWrite && IsAcknowledgedBefore(entry, query) &&
+        entry.start > unacknowledged_truncate_end && end > maximum_size) {
+      entry.truncated_part = {{maximum_size, entry.size - maximum_size}, query.end};
+    }
+  }
 }
 
 // An acknowledged size holds, except against the truncates that may be ordered after it.

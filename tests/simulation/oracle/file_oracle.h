@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <limits>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,7 @@ struct Query {
 // read. It is *effective* once it was acknowledged or read. A query must not see a mutation that
 // was settled before the start of one that was effective before the query started. So a failed
 // write may appear at any time, but never on top of a write that started after it returned.
+// Bytes of an acknowledged write that were once past the size never appear again.
 class FileOracle {
  public:
   FileOracle();
@@ -65,11 +67,14 @@ class FileOracle {
   };
   struct Entry : Mutation {
     std::vector<Observation> observations;  // Only made before an acknowledgement.
+    // The bytes of an acknowledged write that a query has found to lie past the size.
+    std::optional<Observation> truncated_part;
   };
 
   std::vector<std::uint64_t> ListBoundaries(Extent range) const;
   std::vector<Entry*> ListByteCandidates(const Query& query, std::uint64_t offset);
   Status CheckInterval(const Query& query, std::uint64_t offset, ByteView bytes);
+  void RecordTruncatedParts(const Query& query, std::uint64_t maximum_size);
   std::uint64_t ComputeMinimumSize(const Query& query) const;
   std::vector<Entry*> ListSizeCandidates(const Query& query);
   std::string DescribeBytes(std::uint64_t offset, ByteView bytes) const;
