@@ -1,11 +1,11 @@
-# A server that stalls in bursts sets the pace of all calls (open)
+# A server that stalled in bursts set the pace of all calls
 
 **Found by** an independent model-run test of the core.
 
-**Symptom.** One of five servers, or its disk, stalls for 90% of each period of 0.1 to 3 s. It stays `healthy`, and writers get 7 to 20% of their rate. No data is wrong.
+**Symptom.** One of five servers, or its disk, stalled for 90% of each period of 0.1 to 3 s. It stayed `healthy`, and writers got 7 to 20% of their rate. No data was wrong.
 
-**Cause.** From reading the code: the straggler detector needs uninterrupted evidence, and each running phase resets it. Nothing adds up the stalls of a lease.
+**Cause.** The straggler detector needs uninterrupted evidence, and each running phase reset it. Nothing added up the stalls.
 
-**Options.** None was built. A failover for late timers alone would also move the shards of all servers on a host that is overloaded as a whole.
+**Fix.** Each server averages its stalled time, and gives its shard up if that far exceeds its peers'. See [stall detection](../stall-detection.md), also for the cost.
 
-**Test.** `KnownFailoverIssueTest.ServerThatStallsPeriodicallyFailsOver`, an expected failure.
+**Tests.** `StallingServerTest`, `StallTest`

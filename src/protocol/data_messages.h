@@ -361,10 +361,26 @@ struct FetchParityRequest {
   SF_FIELDS(file, member)
 };
 
+struct DiskRate {
+  std::uint32_t kib_per_s = 0;
+  std::uint32_t requests_per_s = 0;  // Flushes, or reads that miss the cache.
+  SF_FIELDS(kib_per_s, requests_per_s)
+};
+
+struct StallReport {
+  // The recent share of the time in which the server's process or disk was stalled.
+  std::uint32_t stalled_permille = 0;
+  // The highest values of any second since the server's start.
+  DiskRate peak_write_rate;
+  DiskRate peak_read_rate;
+  SF_FIELDS(stalled_permille, peak_write_rate, peak_read_rate)
+};
+
 struct PingReply {
   LoadReport write_load;
   LoadReport read_load;
-  SF_FIELDS(write_load, read_load)
+  StallReport stalls;
+  SF_FIELDS(write_load, read_load, stalls)
 };
 
 // Answered at once, also without a lease.

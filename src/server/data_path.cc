@@ -97,7 +97,8 @@ void DataPath::RegisterSharedHandlers(Service& service) {
                        });
   service.HandleFrames(PingRequest::kType, [this](const SessionPtr& session, const Frame& frame) {
     session->SendReply(frame.stream_id, PingReply{writes_.scheduler().GetLoadReport(),
-                                                  reads_.scheduler().GetLoadReport()});
+                                                  reads_.scheduler().GetLoadReport(),
+                                                  context_.health.ReportStalls()});
   });
 }
 

@@ -235,10 +235,11 @@ class StorageServer::Implementation {
       return_delay_cause_ = health;
       End(MakeError(kShardMovedError, "a client that reaches the other servers cannot reach {}",
                     view.FindServer(id)->address));
-    } else if (health == Health::kLatencyLimitExceeded && CanWriteWithout(view, id) &&
-               !IsOtherServerRepairing(view, id)) {
+    } else if ((health == Health::kLatencyLimitExceeded || health == Health::kStalling) &&
+               CanWriteWithout(view, id) && !IsOtherServerRepairing(view, id)) {
       return_delay_cause_ = health;
-      End(MakeError(kShardMovedError, "it is too slow for handoff to hide"));
+      End(MakeError(kShardMovedError, "it {} for handoff to hide",
+                    health == Health::kStalling ? "stalls too often" : "is too slow"));
     } else if (IsDiskWithdrawn(view, id)) {
       End(MakeError(kShardMovedError, "the server is being drained"));
     }

@@ -43,6 +43,9 @@ struct DriveOptions {
   // Each operation takes a random time in this range, so operations complete out of order.
   Duration min_latency = 20us;
   Duration max_latency = 500us;
+  // An operation that is due in the first `stall_duration` of a period ends after that time.
+  Duration stall_period{};
+  Duration stall_duration{};
   // Added to each job of the index.
   Duration index_latency{};
   // Shared by reads and writes. 0 is unlimited.

@@ -114,6 +114,10 @@ SimulatedDisk::Operation& SimulatedDisk::Schedule(std::size_t size,
   }
   end_time += random_.GenerateBetween(options.min_latency,
                                       std::max(options.min_latency, options.max_latency));
+  if (options.stall_period != Duration()) {
+    const Duration phase = end_time.time_since_epoch() % options.stall_period;
+    end_time += std::max(options.stall_duration - phase, Duration());
+  }
 
   const auto operation = operations_.emplace(operations_.end(), loop_);
   operation->on_done = std::move(on_done);

@@ -6,27 +6,30 @@ namespace {
 constexpr int kSampleCountPerTimeout = 20;
 constexpr Duration kMinBottleneckLatency = 50ms;
 constexpr Duration kMinLocationIdleTime = 250ms;
+constexpr Duration kMaxHealthyRoundTripTime = 50ms;
 
 }  // namespace
 
 HealthMonitor::HealthMonitor(EventLoop& loop, Network& network, Store& store,
                              const ClusterView& view, Options options)
     : loop_(loop),
-      store_(store),
       options_(std::move(options)),
       timeout_(view.settings.GetLeaseDuration()),
       crawl_timeout_(timeout_ * 3 / 4),
       peer_loads_(loop, network, options_.cluster_key, options_.server_id, view),
       writes_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::write_load)),
-      reads_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::read_load)) {
+      reads_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::read_load)),
+      stalls_(loop, store, peer_loads_, writes_, reads_, timeout_,
+              std::move(options_.is_publishing)) {
+  writes_.stragglers.SetPublicationCheck([this] { return IsLimitedByEtcd(); });
   tasks_.Spawn(Run());
 }
 
 Health HealthMonitor::GetHealth() const {
-  const bool is_hung = std::max(write_stall_count_, read_stall_count_) >= kSampleCountPerTimeout;
-  if (is_hung) return Health::kDiskHung;
+  if (stalls_.disk().GetLongestStallTime() >= timeout_) return Health::kDiskHung;
   if (options_.lacks_space_for_catch_up()) return Health::kDiskFull;
   if (loop_.Now() < unreachable_end_time_) return Health::kUnreachable;
+  if (stalls_.is_stalling()) return Health::kStalling;
   if (crawl_time_ >= crawl_timeout_) return Health::kLatencyLimitExceeded;
   return writes_.stragglers.IsSlow() || reads_.stragglers.IsSlow() ? Health::kSlow : Health::kGood;
 }
@@ -47,6 +50,7 @@ void HealthMonitor::UpdateView(const ClusterView& view) {
 void HealthMonitor::EndLocation(std::optional<Duration> latency) {
   --pending_location_count_;
   last_location_time_ = loop_.Now();
+  if (IsLimitedByEtcd()) latency = Duration();
   if (latency) location_latency_ += (*latency - location_latency_) / 8;
 }
 
@@ -55,6 +59,12 @@ Duration HealthMonitor::GetLocationLatency() const {
   const bool is_idle =
       pending_location_count_ == 0 && idle_time > std::max(kMinLocationIdleTime, location_latency_);
   return is_idle ? Duration() : location_latency_;
+}
+
+// A slow link or CPU of this server delays its publications too, but also the replies of its peers.
+bool HealthMonitor::IsLimitedByEtcd() const {
+  return stalls_.disk().IsLimitedByPublication() &&
+         peer_loads_.GetMinRoundTripTime() < kMaxHealthyRoundTripTime;
 }
 
 bool HealthMonitor::IsBottleneck(Duration lateness) {
@@ -86,23 +96,10 @@ Task<> HealthMonitor::Run() {
     recent_lateness = std::max(lateness, recent_lateness / 2);
     crawl_time_ = std::clamp(crawl_time_ + (IsBottleneck(recent_lateness) ? weight : -interval),
                              Duration::zero(), crawl_timeout_);
-    SampleDisk();
+    // If it cannot fail over, clients at least send their parity and size marks elsewhere.
+    if (stalls_.is_stalling()) writes_.stragglers.MarkSlow();
     options_.on_sample();
   }
-}
-
-void HealthMonitor::SampleDisk() {
-  const StoreStatistics earlier = std::exchange(statistics_, store_.GetStatistics());
-  const bool has_written = std::exchange(position_, store_.GetPosition()) != store_.GetPosition() ||
-                           statistics_.written_bytes != earlier.written_bytes ||
-                           statistics_.index_step_count != earlier.index_step_count;
-  const bool is_write_stalled =
-      pending_appends_.size() != 0 && !has_written && !options_.is_publishing();
-  write_stall_count_ = is_write_stalled ? write_stall_count_ + 1 : 0;
-  if (pending_appends_.size() == 0) pending_appends_.Spawn(store_.WaitForPendingAppends());
-  const bool is_read_stalled = statistics_.read_busy_time != earlier.read_busy_time &&
-                               statistics_.read_bytes == earlier.read_bytes;
-  read_stall_count_ = is_read_stalled ? read_stall_count_ + 1 : 0;
 }
 
 }  // namespace stripeflow

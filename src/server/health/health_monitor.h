@@ -1,9 +1,7 @@
 #pragma once
 
 #include "base/async.h"
-#include "server/health/peer_load_sampler.h"
-#include "server/health/straggler_detector.h"
-#include "store/store.h"
+#include "server/health/stall_detector.h"
 
 namespace stripeflow {
 
@@ -13,22 +11,14 @@ enum class Health : std::uint8_t {
   kSlow,  // Its rate in one direction is far below its peers', so clients bypass it.
   kLatencyLimitExceeded,  // It is slow, and the requests that cannot be handed off limit the calls'
                           // rate.
-  kUnreachable,           // A client that reaches the other failure domains gets no answer from it.
-  kDiskFull,              // Its catch-up cannot store its records, so it cannot answer reads.
-  kDiskHung,              // An append or a read has been pending without any progress of its kind.
-};
-
-// The flows of one direction report here, and ask which of them to bypass.
-struct FlowHealth {
-  FlowHealth(const Clock& clock, std::size_t chunk_size, StragglerDetector::PeerLoadSource source)
-      : load(clock, chunk_size), stragglers(clock, load, std::move(source)) {}
-
-  LoadMeter load;
-  StragglerDetector stragglers;
+  kStalling,     // Its process or disk has been stopped for much more of the time than its peers'.
+  kUnreachable,  // A client that reaches the other failure domains gets no answer from it.
+  kDiskFull,     // Its catch-up cannot store its records, so it cannot answer reads.
+  kDiskHung,     // An append or a read has been pending without any progress of its kind.
 };
 
 // Collects all evidence of a server that still renews its lease, and derives its one health state.
-// It counts samples rather than time, so a pause of the whole process is no evidence.
+// One pause of the whole process is never enough evidence.
 class HealthMonitor {
  public:
   struct Options {
@@ -51,6 +41,7 @@ class HealthMonitor {
   Health GetHealth() const;
   FlowHealth& writes() { return writes_; }
   FlowHealth& reads() { return reads_; }
+  StallReport ReportStalls() { return stalls_.ReportStalls(); }
 
   void UpdateView(const ClusterView& view);
   // Call when the server starts to answer clients.
@@ -61,7 +52,7 @@ class HealthMonitor {
 
  private:
   Task<> Run();
-  void SampleDisk();
+  bool IsLimitedByEtcd() const;
   // Whether the server is slow, and its event loop's `lateness` or its location records take much
   // longer than a whole flow takes at its peers.
   bool IsBottleneck(Duration lateness);
@@ -69,7 +60,6 @@ class HealthMonitor {
   Duration GetLocationLatency() const;
 
   EventLoop& loop_;
-  Store& store_;
   Options options_;
   const Duration timeout_;
   // Shorter, because finding that the server is slow has already taken seconds.
@@ -77,6 +67,7 @@ class HealthMonitor {
   PeerLoadSampler peer_loads_;
   FlowHealth writes_;
   FlowHealth reads_;
+  StallDetector stalls_;
 
   Duration location_latency_{};
   std::size_t pending_location_count_ = 0;
@@ -87,12 +78,6 @@ class HealthMonitor {
   std::optional<TimePoint> serving_start_time_;
   Revision unfit_revision_ = 0;
   TimePoint unreachable_end_time_;
-
-  StoreStatistics statistics_;
-  LogPosition position_ = 0;
-  int write_stall_count_ = 0;
-  int read_stall_count_ = 0;
-  TaskScope pending_appends_;  // Empty once the appends before the last sample have ended.
   TaskScope tasks_;
 };
 

@@ -37,6 +37,7 @@ class LoadMeter {
   double GetRate() const;
   // The load if the backlog had `added_size` more bytes.
   Load GetLoad(std::uint64_t added_size = 0) const;
+  bool WasBusySince(TimePoint time) const { return backlog_size_ > 0 || update_time_ >= time; }
   // Whether the rate covers a whole window.
   bool IsSettled() const { return busy_time_ + GetWaitTime() >= kWindow; }
 

@@ -35,15 +35,42 @@ void PeerLoadSampler::UpdatePeers(const ClusterView& view) {
   samples_ = std::move(samples);
 }
 
+void PeerLoadSampler::RequestReports() {
+  const TimePoint now = loop_.Now();
+  for (auto& [id, sample] : samples_) {
+    if (now < sample.next_request_time) continue;
+    sample.next_request_time = now + kRequestTimeout;
+    if (!sample.unanswered_request_time) sample.unanswered_request_time = now;
+    requests_.Spawn(RequestLoad(id));
+  }
+}
+
+std::vector<StallReport> PeerLoadSampler::ListStallReports(Duration max_age) const {
+  std::vector<StallReport> reports;
+  for (const auto& [id, sample] : samples_) {
+    if (loop_.Now() <= sample.request_time + max_age) reports.push_back(sample.reply.stalls);
+  }
+  if (2 * reports.size() < samples_.size()) reports.clear();
+  return reports;
+}
+
+Duration PeerLoadSampler::GetMinRoundTripTime() const {
+  const TimePoint now = loop_.Now();
+  Duration min_time = Duration::max();
+  for (const auto& [id, sample] : samples_) {
+    if (sample.request_time == TimePoint::min()) continue;
+    min_time = std::min(min_time, std::max(sample.reply_time - sample.request_time,
+                                           now - sample.unanswered_request_time.value_or(now)));
+  }
+  return min_time;
+}
+
 std::optional<Load> PeerLoadSampler::GetMedianLoad(LoadReport PingReply::*direction) {
+  RequestReports();
   const TimePoint now = loop_.Now();
   std::vector<Duration> delays;
   std::vector<double> rates;
-  for (auto& [id, sample] : samples_) {
-    if (now >= sample.next_request_time) {
-      sample.next_request_time = now + kRequestTimeout;
-      requests_.Spawn(RequestLoad(id));
-    }
+  for (const auto& [id, sample] : samples_) {
     const LoadReport& report = sample.reply.*direction;
     if (report.rate_kib_per_s == 0) continue;
     rates.push_back(static_cast<double>(report.rate_kib_per_s) * kKiB);
@@ -60,10 +87,11 @@ std::optional<Load> PeerLoadSampler::GetMedianLoad(LoadReport PingReply::*direct
 
 Task<> PeerLoadSampler::RequestLoad(ServerId peer) {
   const PingRequest request;
+  const TimePoint request_time = loop_.Now();
   const Result<PingReply> reply = co_await peers_.Call(peer, request, kRequestTimeout);
   const auto sample = samples_.find(peer);
   if (sample == samples_.end() || !reply.ok()) co_return;
-  sample->second = {*reply, loop_.Now(), loop_.Now() + kRequestInterval};
+  sample->second = {*reply, request_time, loop_.Now(), loop_.Now() + kRequestInterval};
 }
 
 }  // namespace stripeflow

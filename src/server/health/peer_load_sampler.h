@@ -16,8 +16,15 @@ class PeerLoadSampler {
                   ServerId server_id, const ClusterView& view);
 
   void UpdatePeers(const ClusterView& view);
-  // The source returns the median of the latest replies that have a rate. It also asks for new
-  // replies, at a limited rate. The sampler must outlive it.
+  // Asks for new replies, at a limited rate.
+  void RequestReports();
+  // The median of the latest replies that have a rate. It also calls RequestReports.
+  std::optional<Load> GetMedianLoad(LoadReport PingReply::*direction);
+  // The replies to the requests of the last `max_age`. Empty unless half of the peers have one.
+  std::vector<StallReport> ListStallReports(Duration max_age) const;
+  // The least over the peers. A request that is still unanswered counts with its age.
+  Duration GetMinRoundTripTime() const;
+  // The sampler must outlive the source.
   StragglerDetector::PeerLoadSource MakeSource(LoadReport PingReply::*direction) {
     return [this, direction] { return GetMedianLoad(direction); };
   }
@@ -25,11 +32,12 @@ class PeerLoadSampler {
  private:
   struct Sample {
     PingReply reply;
+    TimePoint request_time = TimePoint::min();
     TimePoint reply_time;
     TimePoint next_request_time;
+    std::optional<TimePoint> unanswered_request_time;
   };
 
-  std::optional<Load> GetMedianLoad(LoadReport PingReply::*direction);
   Task<> RequestLoad(ServerId peer);
 
   EventLoop& loop_;

@@ -56,6 +56,12 @@ bool StragglerDetector::ConditionTimer::Update(bool condition, TimePoint now, Du
   return condition && now - *start_time_ >= duration;
 }
 
+void StragglerDetector::MarkSlow() {
+  if (!UpdatePeerLoad()) return;
+  slow_end_time_ = clock_.Now() + kSlowDuration;
+  recovered_rate_ = {};
+}
+
 void StragglerDetector::RecordFlowLatency(Duration latency) {
   total_latency_ += latency;
   ++completed_count_;
@@ -90,7 +96,7 @@ bool StragglerDetector::UpdatePeerLoad() {
 
 void StragglerDetector::CompareRates(double fraction, bool are_flows_late) {
   const TimePoint now = clock_.Now();
-  const bool is_behind = are_flows_late && load_.IsSettled() &&
+  const bool is_behind = are_flows_late && !awaits_publication_() && load_.IsSettled() &&
                          load_.GetLoad().delay > 2 * peer_load_.delay + kMinSlowDelay;
   const auto is_below = [&](ConditionTimer& timer, const RateThreshold& threshold) {
     return timer.Update(is_behind && fraction < threshold.fraction, now,

@@ -27,6 +27,10 @@ class StragglerDetector {
   StragglerDetector(const Clock& clock, const LoadMeter& load, PeerLoadSource get_peer_load)
       : clock_(clock), load_(load), get_peer_load_(std::move(get_peer_load)) {}
 
+  // `check` returns whether etcd sets the pace of the commits. A low rate is then no evidence.
+  void SetPublicationCheck(Function<bool()> check) { awaits_publication_ = std::move(check); }
+  // Makes the server slow on other evidence than its rate.
+  void MarkSlow();
   // Records the time from the arrival of an ordinary flow to its completion.
   void RecordFlowLatency(Duration latency);
   // Call it about every 100 ms while there are flows.
@@ -62,6 +66,7 @@ class StragglerDetector {
   const Clock& clock_;
   const LoadMeter& load_;
   const PeerLoadSource get_peer_load_;
+  Function<bool()> awaits_publication_ = [] { return false; };
   Load peer_load_;
   TimePoint peer_load_time_;
   // Of the flows that completed since the last update.
@@ -74,6 +79,15 @@ class StragglerDetector {
   TimePoint last_admission_time_;
   double mean_used_count_ = 0;
   double mean_in_transit_count_ = 0;
+};
+
+// The flows of one direction report here, and ask which of them to bypass.
+struct FlowHealth {
+  FlowHealth(const Clock& clock, std::size_t chunk_size, StragglerDetector::PeerLoadSource source)
+      : load(clock, chunk_size), stragglers(clock, load, std::move(source)) {}
+
+  LoadMeter load;
+  StragglerDetector stragglers;
 };
 
 }  // namespace stripeflow

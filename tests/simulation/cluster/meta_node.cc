@@ -58,7 +58,8 @@ Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
     stale_database_ = *database_;
   } else if (!transaction.has_writes() && random.Draw(etcd_options_.stale_read_probability)) {
     Result<TransactionResult> stale_result = stale_database_->Apply(transaction);
-    co_await SleepFor(loop, random.GenerateSkewed(10us, etcd_options_.max_latency));
+    co_await SleepFor(loop,
+                      random.GenerateSkewed(etcd_options_.min_latency, etcd_options_.max_latency));
     co_return stale_result;
   }
   for (const Put& put : transaction.puts) {
@@ -76,7 +77,8 @@ Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
                               *result = database->Apply(transaction);
                             });
   }
-  co_await SleepFor(loop, random.GenerateSkewed(10us, etcd_options_.max_latency));
+  co_await SleepFor(loop,
+                    random.GenerateSkewed(etcd_options_.min_latency, etcd_options_.max_latency));
   if (fails) co_return MakeError(kMetaUnavailableError, "simulated etcd timeout");
   co_await SleepFor(loop, request_delay);
   co_return std::move(**result);

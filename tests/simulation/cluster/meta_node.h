@@ -9,6 +9,7 @@ namespace stripeflow::simulation {
 
 // The faults between a metadata service and etcd.
 struct EtcdOptions {
+  Duration min_latency = 10us;
   Duration max_latency = 2ms;
   // That a transaction fails. It is then applied before the error, up to `max_late_delay` after it,
   // or never.
