@@ -72,6 +72,7 @@ disk then writes duplicates for that long, which costs a tenth of one server's s
 | 64 servers: a few calls took 14 to 21 s | They fell back on the home, behind 28 s of duplicates. For writes, one delegate had missed a probe. For reads, a reconstruction had failed; the reason was not caught. | Four delegates are tried. Parity is awaited for half of the home's delay, and a reconstruction without extra fetches is always taken. | Slowest call 5.9 to 6.8 s, against 5.6 to 6.4 s when healthy |
 | After a slow-link write on 32 machines, the server missed status requests | It pulled its data back with 128 concurrent fetches. | 4 fetches. | Not measured again |
 | Slow from the start: no progress for 5 s in 7 of 16 runs (simulator) | The store took the small commits of location records as a reason to write zeros ahead. | No zeros below 1 MiB/s. Bounding them to 1 s of the rate was not enough. | 0 of 16 |
+| A link at a fifth was not detected within 2 s (simulator, one schedule) | Its measured rate varied between 12 and 35%, which restarted the confirmation at 25%. | A third threshold: 35% for 1 s. Its false positives on separate machines were not measured. | Detected |
 | Recovery went unnoticed for 8 s (simulator) | Trials were spaced by 20 times a flow's time at a rate measured during congestion. | At most 2 s apart. | Within 6 s on 8 seeds |
 
 **Time to detection**, until `cluster status` said so, in single runs: a slow disk 1.4 s (write) and 0.6 s

@@ -13,10 +13,14 @@ struct RateThreshold {
   double fraction = 0;
   Duration confirmation_time{};
 };
-constexpr RateThreshold kVeryLowRate{0.25, 400ms};
-// A server with a weak CPU falls below this for a few seconds during a connection storm.
-constexpr RateThreshold kLowRate{0.5, 5s};
-// The gap above kLowRate prevents flapping.
+constexpr std::array<RateThreshold, 3> kLowRates = {{
+    {0.25, 400ms},
+    // The measured rate of a link at a fifth varies between an eighth and a third.
+    {0.35, 1s},
+    // A server with a weak CPU falls below this for a few seconds during a connection storm.
+    {0.5, 5s},
+}};
+// The gap above kLowRates prevents flapping.
 constexpr RateThreshold kRecoveredRate{0.7, 1s};
 
 // A shorter queue costs a call less than a handoff would.
@@ -98,12 +102,13 @@ void StragglerDetector::CompareRates(double fraction, bool are_flows_late) {
   const TimePoint now = clock_.Now();
   const bool is_behind = are_flows_late && !awaits_publication_() && load_.IsSettled() &&
                          load_.GetLoad().delay > 2 * peer_load_.delay + kMinSlowDelay;
-  const auto is_below = [&](ConditionTimer& timer, const RateThreshold& threshold) {
-    return timer.Update(is_behind && fraction < threshold.fraction, now,
-                        threshold.confirmation_time);
-  };
-  const bool is_low = is_below(low_rate_, kLowRate);
-  if (is_below(very_low_rate_, kVeryLowRate) || is_low) slow_end_time_ = now + kSlowDuration;
+  for (std::size_t index = 0; index < kLowRates.size(); ++index) {
+    const RateThreshold& threshold = kLowRates[index];
+    if (low_rates_.at(index).Update(is_behind && fraction < threshold.fraction, now,
+                                    threshold.confirmation_time)) {
+      slow_end_time_ = now + kSlowDuration;
+    }
+  }
   if (recovered_rate_.Update(fraction > kRecoveredRate.fraction, now,
                              kRecoveredRate.confirmation_time)) {
     slow_end_time_ = {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "protocol/data_messages.h"
@@ -72,8 +73,7 @@ class StragglerDetector {
   // Of the flows that completed since the last update.
   Duration total_latency_{};
   std::int64_t completed_count_ = 0;
-  ConditionTimer low_rate_;
-  ConditionTimer very_low_rate_;
+  std::array<ConditionTimer, 3> low_rates_;  // One for each threshold.
   ConditionTimer recovered_rate_;
   TimePoint slow_end_time_;
   TimePoint last_admission_time_;
