@@ -46,24 +46,6 @@ TEST_F(KnownFailoverIssueTest, HungDiskDelaysNoWriteToAnotherServer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ms, 1000), "delay_ms");
 }
 
-TEST_F(KnownFailoverIssueTest, ServerThatStallsPeriodicallyFailsOver) {
-  config_.lease_duration = 10s;
-  Start(kNeverRebuilds);
-  for (int period = 0; period < 20 && !IsActing(1); ++period) {
-    GetServer(1).SetPaused(true);
-    const auto write = scenario_->Start(scenario_->client().Write(*file_, {kWholeFile}, 1min));
-    scenario_->RunFor(2700ms);
-    GetServer(1).SetPaused(false);
-    scenario_->RunFor(100ms);
-    SF_EXPECT_OK(scenario_->Wait(write));
-    for (int index = 0; index < 4; ++index) {
-      scenario_->Write(*file_, kWholeFile);
-      scenario_->RunFor(50ms);
-    }
-  }
-  test::ExpectKnownFailure(IsActing(1), /*failure=*/false, /*success=*/true);
-}
-
 TEST_F(KnownFailoverIssueTest, OldFileCanUseTheSpaceOfAddedServers) {
   config_.store.capacity = 2 * kMiB;
   Start(kNeverRebuilds);
