@@ -58,3 +58,13 @@ Median latency of 100 calls of 4 KiB in ms, from three alternating runs. The mou
 | `pread` with `O_NONBLOCK` | 1.23, 0.87, 1.12 | 1.40, 1.06, 0.82 |
 
 The larger cost is the [calls that now fail](../docs/io-uring.md): appends at offset -1, and without ptrace access all of io_uring, and some calls with `O_DIRECT` or `O_NONBLOCK`.
+
+## Runs on affected kernels
+
+The test host's kernel advances every offset, so `tests/mount/direct_ring_test.cc` also ran on Debian's kernels in QEMU, without KVM. No kernel that has the bug without `O_DIRECT` was available.
+
+| Kernel | Build | Result |
+|---|---|---|
+| 6.12.124 | Before | 4 of 5 selected tests failed: three writes left only the last, and reads of 300 and 4,096 bytes returned 1,000 and 8,192. |
+| 6.12.124 | After | All 32 passed, including fio; after the last change, the 7 that ran again. Of 15 append tests, 14 passed. In `LargeAppendTest.IsNotSplitByAWritePastItsEnd`, io_uring returned a short count, probably because the emulated requests were [over 1 s apart](bugs/new-append-taken-for-continuation.md). |
+| 6.1 | After | 10 selected tests passed. |
