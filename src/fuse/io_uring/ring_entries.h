@@ -15,10 +15,4 @@ std::vector<io_uring_sqe> ReadRingEntries(pid_t thread_id);
 // entries, Yama does not hide those. It may block too.
 bool MayHaveRing(pid_t thread_id);
 
-// Whether `addr` and `len` of a read or write are its buffer.
-inline bool HasSingleBuffer(const io_uring_sqe& entry) {
-  return entry.opcode != IORING_OP_READV && entry.opcode != IORING_OP_WRITEV &&
-         (entry.flags & IOSQE_BUFFER_SELECT) == 0;
-}
-
 }  // namespace stripeflow::mount
