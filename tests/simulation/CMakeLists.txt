@@ -28,16 +28,6 @@ endif()
 add_test(NAME Simulation.RandomSeeds COMMAND simulate ${run_options})
 set_tests_properties(Simulation.RandomSeeds PROPERTIES LABELS simulation TIMEOUT 3600 RUN_SERIAL ON)
 
-# A known issue: see journal/bugs/repairs-wait-after-cancelled-drain.md. A seed that passes is
-# skipped, since any change to the code changes what it does.
-foreach(seed 24793 53672)
-  add_test(NAME ExpectedFailure.seed_${seed}
-           COMMAND sh -c "\"$0\" --replay ${seed} && exit 77" $<TARGET_FILE:simulate>)
-  set_tests_properties(
-    ExpectedFailure.seed_${seed} PROPERTIES LABELS known_issues SKIP_RETURN_CODE 77
-                                            PASS_REGULAR_EXPRESSION "seed ${seed}: no progress")
-endforeach()
-
 if(NOT STRIPEFLOW_SANITIZE)
   include(SeededBugs.cmake)
 endif()

@@ -11,6 +11,21 @@ constexpr int kMinIdleLeaseCount = 3;
 constexpr int kFirstAbsenceLeaseCount = 30;
 constexpr int kDecayLeaseCount = 30;
 constexpr std::uint32_t kMaxDoublingCount = 4;
+constexpr std::uint64_t kMinRoomCapacityDivisor = 16;
+
+// Whether another server has a pending repair, and a random live disk is too full for repairs.
+Task<bool> CheckRepairLacksRoom(EventLoop& loop, Network& network, const ServerOptions& options,
+                                const ClusterView& view) {
+  if (!IsOtherServerRepairing(view, options.server_id)) co_return false;
+  const ServerInfo& server = view.servers[loop.GenerateRandom() % view.servers.size()];
+  if (!server.HasLiveDisk()) co_return false;
+  Channel channel(loop, network, {.secret = options.cluster_key}, server.address, server.id);
+  const StatusRequest request;
+  const Result<ServerStatus> status =
+      co_await channel.Call(request, loop.Now() + kHeartbeatInterval);
+  co_return status.ok() && status->space.available_bytes + status->space.reserved_bytes <
+                               status->space.capacity_bytes / kMinRoomCapacityDivisor;
+}
 
 }  // namespace
 
@@ -46,8 +61,12 @@ Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions&
     if (!CanWriteWithout(**view, id) &&
         loop.Now() - start_time > kMinIdleLeaseCount * lease_duration)
       co_return;
-    // If the server is still unfit, it could not give the shard up again.
-    if (!can_fail_over) continue;
+    // If the server is still unfit, it could not give the shard up again. But a repair that waits
+    // for the room that the shard's copies take would keep it away for ever.
+    if (!can_fail_over) {
+      const bool lacks_room = co_await CheckRepairLacksRoom(loop, network, options, **view);
+      if (!lacks_room) continue;
+    }
     // An attempt would interrupt or undo the rebuild.
     if (cause == Health::kDiskFull && owner->shard.is_rebuild_due) continue;
     const StatusRequest request;

@@ -6,7 +6,7 @@
 
 namespace stripeflow {
 
-// For a server that has given up its shard with the `cause` kLatencyLimitExceeded or kUnreachable.
+// For a server that has given up its shard because it is too slow, stalls or is unreachable.
 // Only load shows whether it has recovered, and each attempt delays a job. So this waits until
 // clients have left the shard idle, or for a longer time. Both times double with
 // `delayed_return_count`, and count only once the server reaches its acting owner. It returns at
