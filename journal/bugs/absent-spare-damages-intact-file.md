@@ -10,6 +10,8 @@
 and a renewal deletes it. At first only the failover recorded it, which a second such test found too late.
 
 **Limit.** A silent spare that still has its lease may store parity and size marks, so a file from those seconds counts as using its disk.
+The survivors' disks are the same whether the spare stored nothing, or the parity and mark of a later write to the other lost disk. Returning the older bytes would be
+wrong in the second case, so `EIO` is the only answer that is never wrong. It takes a loss beyond the redundancy.
 
 **Cost.** One more key in etcd for each server whose lease has ended.
 

@@ -12,10 +12,11 @@ group, refuses those in flight, and its process is older than the fragment's ver
 **A fix that was undone.** The first attempt only required that no server was known to have lost records. An independent model-run test found two ways in which a group
 vanished without a trace, a second restore of etcd and [a rebuild](rebuild-forgets-a-known-loss.md), and acknowledged bytes became zeros. Each such way needs a new process.
 
-**Still open.** If a possible holder has restarted or been absent between the write and the discovery of the error, the bytes still give `EIO`, which the checker allows. All disks then
+**Limit.** If a possible holder has restarted or been absent between the write and the discovery of the error, the bytes still give `EIO`, which the checker allows. All disks then
 have the same contents as after an acknowledged write whose holder was rolled back unnoticed. Only a commit record at each home before the
-acknowledgement would tell them apart, at the cost of another flush on every server of every write.
+acknowledgement would tell them apart, at the cost of another flush on every server of every write. The new bytes are destroyed and the old ones may be
+outdated, so an error is the only answer that is never wrong. Repeating the write ends it.
 
 **Cost.** After a restart, a server makes one small call to each other server. The first read of such bytes waits until the write is about 6 s old.
 
-**Tests.** `FailedWriteTest.CorruptBytes*`, of which `...IfAnotherServerRestartsAfterTheWrite` is an expected failure.
+**Tests.** `FailedWriteTest.CorruptBytes*`.

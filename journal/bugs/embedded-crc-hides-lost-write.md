@@ -12,6 +12,9 @@ matched. A seed cannot help, because the CRC is linear, and a longer CRC has the
 it. Data from older formats gets a hash when the cleaner moves it; recovery compares their unflushed moves with the
 source byte by byte.
 
+**Limit.** Data that formats 1 and 2 wrote cannot be checked afterwards: a write is lost when it is made, and a hash that is computed now would describe whatever the disk
+holds. It takes a disk that drops a flushed write. ext4, which has no checksums of file data, returns the old contents in that case too.
+
 **Cost.** 4 bytes for each record in the log and the index. Medians of three runs of `store_benchmark DIRECTORY write
 read --total-size 1GiB` on tmpfs and a busy machine: writes went from 1.11 to 1.23 CPU s/GB and from 898 to 808 MiB/s,
 and reads from 0.82 to 0.89 CPU s/GB. The read rate varied more between runs than between builds.

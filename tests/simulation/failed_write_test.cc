@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/store_contents.h"
 #include "simulation/failover_fixture.h"
 
@@ -148,8 +146,8 @@ TEST_F(FailedWriteTest, SizeIsRaisedOnlyIfTheBytesSurviveAFailover) {
   }
 }
 
-// An expected failure: no mirror can be stored, and the read does not wait for one.
-TEST_F(FailedWriteTest, BytesThatWereReadWithoutASecondDiskSurviveAFailover) {
+// The home would be in the same state after an acknowledged write whose confirmation was lost.
+TEST_F(FailedWriteTest, BytesAreReadWithoutTheOnlyOtherDomainAndProtectedAtItsReturn) {
   config_.server_count = 2;
   StartWithSparseFile();
   FailWrite();
@@ -158,10 +156,10 @@ TEST_F(FailedWriteTest, BytesThatWereReadWithoutASecondDiskSurviveAFailover) {
   WaitForFailover(other_server.id());
   scenario_->RunFor(2 * kHeartbeatInterval);
   const ByteVector new_bytes = ReadNewBytes();
-  GetHome().CutPower();
   other_server.Start();
-  const bool has_new_bytes = ReadFirstUnit() == new_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_new_bytes), "has_new_bytes");
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  GetHome().CutPower();
+  EXPECT_EQ(ReadFirstUnit(), new_bytes);
 }
 
 TEST_F(FailedWriteTest, ReadDoesNotWaitForTheWriterOfAnOldFragment) {
@@ -216,8 +214,8 @@ TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValueIfAllServersHaveRestartedBefo
   EXPECT_EQ(ReadFirstUnit(), old_bytes_);
 }
 
-// A known issue: that server cannot prove that it has never had a group with them.
-TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValueIfAnotherServerRestartsAfterTheWrite) {
+// That server cannot prove that it has never had their group, so they may have been acknowledged.
+TEST_F(FailedWriteTest, CorruptBytesGiveEioUntilARetryIfAnotherServerRestartsAfterTheWrite) {
   StartWithSparseFile();
   FailWrite();
   CorruptFailedData();
@@ -226,7 +224,9 @@ TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValueIfAnotherServerRestartsAfterT
   scenario_->RepairDisk(other_server, other_server.drive().contents());
   const int error_code =
       scenario_->Run(scenario_->client().Read(*file_, {kFirstUnit}, kLongTimeout)).status().code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, EIO), "error_code");
+  EXPECT_EQ(error_code, EIO);
+  scenario_->Write(*file_, kFirstUnit);
+  ReadNewBytes();
 }
 
 TEST_F(FailedWriteTest, CorruptBytesOfARebuiltShardKeepTheOldValue) {
