@@ -1,4 +1,4 @@
-# Two mounts both get `flock` on one directory (open)
+# Two mounts both get `flock` on one directory
 
 **Found by:** an independent model-run test of the metadata service.
 
@@ -7,6 +7,7 @@
 **Cause:** `fuse_dir_operations` in the kernel's `fs/fuse/dir.c` has neither `flock` nor `lock`, so the kernel
 grants such locks by itself and sends no request. No FUSE option changes that table.
 
-**Fix:** None is possible in a FUSE server. Lock a regular file instead.
+**A limit of Linux.** No fix is possible in a FUSE server. NFS does the same: `nfs_dir_operations` (`fs/nfs/dir.c`, Linux 6.12) has no `flock` either, and the system call
+then locks the local inode (`fs/locks.c`). The manual lists it under "Locks".
 
 **Test:** `tests/known_issues/directory_flock_is_local.py`.

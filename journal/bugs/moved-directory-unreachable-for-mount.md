@@ -8,9 +8,10 @@
 
 **Fix:** If that mount point leads elsewhere, the walk starts at the one in `/proc/self/mountinfo`.
 
-**Still open** without search permission, or without any mount point in the mount's namespace. The kernel resolves `..` from `d_parent` without a request (`follow_dotdot` in `fs/namei.c`).
+**A limit of Linux** remains without search permission, or without any mount point in the mount's namespace. The kernel resolves `..` from `d_parent` without a request (`follow_dotdot` in `fs/namei.c`).
 No FUSE notification moves a name: `fuse_reverse_inval_entry` only unhashes or deletes it. A lookup does (`d_splice_alias`), but `may_lookup` first checks the walker against the parent's mode.
 A wider mode in the reply to the mount's own thread would apply to every process, since they share the inode. `ESTALE` for such a directory would also fail the calls that do not use `..`.
+NFS always has the old `..` and `getcwd` until a lookup of the new name, since it too moves a name only in `d_splice_alias` (`fs/nfs/dir.c`).
 
 **Cost:** One read of the mount table for each move, on a mount that has been moved.
 

@@ -13,9 +13,11 @@ with a separate inode. The kernel then sends the rename, and the metadata servic
 **Without ptrace access**, or for io_uring, the mount cannot see the call. Unless the thread has asked for attributes in between, which a rename
 does not, the mount then [refuses the lookup](link-after-remote-rename-fails.md).
 
-**Still open** for callers outside the mount's PID namespace. Their requests all have the id 0, and nothing else in a `FUSE_LOOKUP` tells two threads apart.
+**Callers outside the mount's PID namespace** all have the id 0. We first meant to call that a limit of Linux, but NFS avoids it: `nfs_lookup` skips the target of a rename.
+For them the mount now tracks files instead of threads. Each new name of a file gives separate inodes until a request uses one, which proves that its lookup held the directory's lock.
+Refusing a fixed number of lookups would not do, since other threads' revalidations take no lock and could use the refusals up.
 
-**Cost:** The mount keeps each thread's last lookup for 10 minutes.
+**Cost:** The mount keeps each thread's last lookup for 10 minutes, and for hidden callers each file's. An `O_PATH` open sends no request, so a hidden caller's first one after another host's rename
+gives a descriptor whose calls fail with `ESTALE`.
 
-**Test:** `RenameRaceTest.OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds`.
-`tests/known_issues/hidden_process_renames_twice.py` expects the failure.
+**Tests:** `RenameRaceTest` and `HiddenRenameRaceTest`.

@@ -162,6 +162,61 @@ TEST_P(RenameRaceTest, OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds) {
   }
 }
 
+class HiddenRenameRaceTest : public RenameRaceTest {
+ protected:
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "a PID namespace needs root";
+    MountFixture::SetUp();
+  }
+  // The launcher passes no signal on.
+  void TearDown() override {
+    if (IsSkipped()) return;
+    EXPECT_TRUE(IsOk(RunCommand({"fusermount3", "-u", first_mount().path()})));
+  }
+  Arguments GetMountLauncher() const override {
+    return {"unshare", "--pid", "--fork", "--kill-child"};
+  }
+};
+
+TEST_F(HiddenRenameRaceTest, OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds) {
+  Duration rename_time = 5ms;
+  for (int index = 0; index < kCallCount; ++index) {
+    const std::string source = fmt::format("{}.queued", index);
+    WriteWholeFile(GetSecondPath(source), "");
+    ASSERT_NO_FATAL_FAILURE(
+        ExpectOneRenameToSucceed(source, fmt::format("{}.claimed", index), index, rename_time));
+  }
+}
+
+TEST_F(HiddenRenameRaceTest, CallsFindAFileThatWasRenamedSinceItsLookup) {
+  const std::vector<std::function<int(const char*)>> calls = {
+      [](const char* path) { return TryOpen(path, O_RDWR); },
+      [](const char* path) { return GetErrno(::chmod(path, 0600)); },
+      [](const char* path) { return GetErrno(::truncate(path, 0)); },
+      [&](const char* path) { return GetErrno(::link(path, GetPath("link").c_str())); },
+      [](const char* path) { return GetErrno(::unlink(path)); }};
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const std::string name = std::to_string(index);
+    WriteWholeFile(GetSecondPath("old"), "text");
+    GetAttributes(GetPath("old"));
+    std::filesystem::rename(GetSecondPath("old"), GetSecondPath(name));
+    EXPECT_EQ(calls[index](GetPath(name).c_str()), 0) << index;
+  }
+  std::filesystem::create_directories(GetSecondPath("old/child"));
+  GetAttributes(GetPath("old"));
+  std::filesystem::rename(GetSecondPath("old"), GetSecondPath("moved"));
+  EXPECT_EQ(TryOpen(GetPath("moved/child"), O_RDONLY), 0);
+  const auto check_reference = [&](const std::string& name) {
+    const FileDescriptor reference(::open(GetPath(name).c_str(), O_PATH));
+    struct stat attributes {};
+    return GetErrno(::fstat(reference.get(), &attributes));
+  };
+  std::filesystem::rename(GetPath("moved"), GetPath("moved-here"));
+  EXPECT_EQ(check_reference("moved-here"), 0);
+  std::filesystem::rename(GetSecondPath("moved-here"), GetSecondPath("moved-elsewhere"));
+  ExpectKnownFailure(check_reference("moved-elsewhere"), /*failure=*/ESTALE, /*success=*/0);
+}
+
 TEST_F(PathRaceTest, ADirectoryIsFoundAfterAnotherMountHasMovedItOutOfABusyOne) {
   for (const char* name : {"old", "new"}) ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
   const std::jthread creator([&](const std::stop_token& stop) {

@@ -3,8 +3,6 @@
 namespace stripeflow::mount {
 namespace {
 
-// Covers the time between two lookups of one system call.
-constexpr Duration kLookupLifetime = 10min;
 // Covers the time from a rename's lookups to its permission checks.
 constexpr Duration kSearchLifetime = 2s;
 
@@ -101,6 +99,7 @@ bool NamespaceHints::HasRecentSearch(pid_t thread_id, FileId directory, TimePoin
 }
 
 void NamespaceHints::RemoveExpired(TimePoint now) {
+  aliases_.RemoveExpired(now);
   const std::scoped_lock lock(mutex_);
   const auto is_expired = [now](const auto& entry) {
     return entry.second.save_time + kMaxDirectoryAttributeAge < now;

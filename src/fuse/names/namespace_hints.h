@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/event_loop.h"
+#include "fuse/names/rename_aliases.h"
 #include "protocol/meta_namespace_messages.h"
 
 namespace stripeflow::mount {
@@ -49,6 +50,8 @@ class NamespaceHints {
   // Whether such a lookup of `thread_id` has ended recently, and after its last ForgetLookup.
   bool HasRecentSearch(pid_t thread_id, FileId directory, TimePoint now) const;
 
+  RenameAliases& aliases() { return aliases_; }
+
   void RemoveExpired(TimePoint now);
 
  private:
@@ -68,6 +71,7 @@ class NamespaceHints {
   // Replaces saved attributes that are older than `directory`, whose lookup began at `start_time`.
   void RefreshDirectory(const FileInfo& directory, TimePoint start_time);
 
+  RenameAliases aliases_;
   mutable std::mutex mutex_;
   std::unordered_map<FileId, SavedDirectory> directories_;
   std::unordered_map<pid_t, SavedLookup> lookups_;

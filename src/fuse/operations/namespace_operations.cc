@@ -129,6 +129,9 @@ Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t
 }
 
 Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path) {
+  if (shard.mount().hints().aliases().RecordUse(id)) {
+    co_return MakeError(ESTALE, "the source of the link was renamed by another mount");
+  }
   shard.mount().hints().ForgetDirectory(path.base);
   shard.mount().hints().ForgetLookup(request.caller().pid);
   ForbidInterruption(request);
@@ -192,6 +195,9 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
   const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, rename.target);
   SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
                          co_await RemoveName(shard, *removal, rename, &MetaClient::Rename));
+  if (request.caller().pid == 0) {
+    shard.mount().hints().aliases().RecordHiddenRename(rename.target, shard.loop().Now());
+  }
   shard.mount().kernel_directories().RecordRename(rename.source, rename.target, removed_id);
   ReplyToRemoval(shard, request, removal, removed_id);
   co_return Status();

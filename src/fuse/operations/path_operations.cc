@@ -73,14 +73,24 @@ bool RefusePossibleRename(Shard& shard, Request& request, FileId parent) {
   return true;
 }
 
-// The kernel looks up a rename's source and then its target, and reports success without a request
-// if both are one inode. So if another mount has renamed the file in between, the second lookup
-// gets an inode of its own. The rename request has only names. Any other use of that inode gets
-// ESTALE, on which the kernel repeats the path walk.
+void ReplyAlias(Request& request, const FileInfo& info, FileId alias_id) {
+  fuse_entry_param entry = MakeEntry(info, 0);
+  entry.attr_timeout = 0;
+  entry.ino = alias_id;
+  request.Reply(fuse_reply_entry, &entry);
+}
+
+// See RenameAliases.
 Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const PathReference& path,
                                       const FileInfo& info) {
-  static std::atomic<FileId> next_alias_id = FileId{3} << 62;
+  RenameAliases& aliases = shard.mount().hints().aliases();
   const pid_t thread_id = request.caller().pid;
+  if (thread_id == 0) {
+    const std::optional<FileId> alias_id =
+        aliases.RecordHiddenLookup(path, info, shard.loop().Now());
+    if (alias_id) ReplyAlias(request, info, *alias_id);
+    co_return alias_id.has_value();
+  }
   const std::optional<std::string> old_name =
       shard.mount().hints().FindNameBeforeRename(thread_id, path, info);
   if (!old_name) co_return false;
@@ -93,10 +103,7 @@ Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const Path
   };
   const bool is_same_rename = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
   if (!is_same_rename) co_return false;
-  fuse_entry_param entry = MakeEntry(info, 0);
-  entry.attr_timeout = 0;
-  entry.ino = next_alias_id++;
-  request.Reply(fuse_reply_entry, &entry);
+  ReplyAlias(request, info, aliases.CreateAlias());
   co_return true;
 }
 
@@ -139,6 +146,7 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
 }
 
 Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
+  shard.mount().hints().aliases().RecordUse(id);
   shard.mount().hints().RuleOutRename(request.caller().pid);
   if (const std::optional<FileInfo> directory =
           shard.mount().kernel_directories().FindRemoved(id)) {
@@ -157,6 +165,7 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
 
 Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
                                int fields, std::uint64_t handle_id) {
+  shard.mount().hints().aliases().RecordUse(id);
   const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
   const Status status = co_await SetAttributes(shard, request, id, attributes, fields, handle_id);
   if (status.code() != ESTALE || !snapshot || handle_id != 0) co_return status;
@@ -164,6 +173,7 @@ Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct
 }
 
 Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id) {
+  shard.mount().hints().aliases().RecordUse(id);
   // The target of a symbolic link never changes.
   const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
   if (!snapshot) co_return co_await ReadSymlink(shard, request, id);
@@ -172,6 +182,7 @@ Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id) {
 }
 
 Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags) {
+  shard.mount().hints().aliases().RecordUse(id);
   const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
   SF_CO_ASSIGN_OR_RETURN(JobSettings job, co_await FindCallerJobs(shard, request));
   if (snapshot && !shard.files().Find(id))
