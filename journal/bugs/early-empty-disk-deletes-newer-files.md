@@ -18,10 +18,16 @@ replaced disks count, and so do disks that have been down since the backup. Two 
 - A restore no longer trusts the floor. It retains every id, so a disk that has a file deletes it only for an event, a peer's deletion or `reclaim --delete`.
 - The floor also needs half of the servers that joined before its last rise and have no stale disk. No server can join that set in a rolled-back etcd. Without this rule, an empty disk's watermark would pass for a peer's deletion.
 
-**Limit.** If half of those servers have been down since the backup, and all others stay down, the rollback cannot be noticed. A stale disk that starts then, and is in a newer file's server set, still counts that file as deleted.
+If half of those servers have been down since the backup, the rollback still cannot be noticed, and an empty disk's watermark still deleted the file on its peers.
+So a watermark is now no evidence of a deletion. If etcd has the file, a server whose watermark has passed it counts as one that has lost its records.
+It recreates its entry and is repaired, or gets a damage mark. A server deletes the file without a tombstone only if its own bytes would fail anyway, and all its peers have dropped it.
 
-**Cost.** After a service's start or an election, a stale disk waits for those servers. Until `reclaim --delete`, a disk that was replaced after the restore has no watermark, so it accepts writes to an open file that was deleted before the backup.
-An independent model-run test showed that with `none`, and with parity once all disks had been replaced. Reads ask etcd, but the write path has no step that could wait for it,
-and trusting the floor again would bring back the loss of files. `SecondRestoreTest.AReplacedDiskRefusesWritesToAFileThatWasDeletedBeforeTheBackup` expects that failure.
+| Rejected option | Reason |
+|---|---|
+| Ignore the watermarks of peers | A disk that missed a failover and the deletion would serve outdated bytes. |
+| Delete once the watermarks of two domains agree | Two empty disks would delete the bytes of all others. |
+| Record which ids each history has created | The list grows with each start of a service. |
 
-**Test.** `EarlyEmptyDiskTest`; `RaisedFloorTest.ItDeletesNoNewerFile`; `SecondRestoreTest.ReplacedDisksDoNotConfirmARolledBackEtcd`. `RaisedFloorTest.AnEmptyDiskDeletesNoNewerFile` expects the failure of the limit.
+**Cost.** After a service's start or an election, a stale disk waits for those servers. A stale disk of a restored cluster lists its files once more (counted). The log has a new record, `RecreateFile`.
+
+**Test.** `EarlyEmptyDiskTest`; `RaisedFloorTest`; `SecondRestoreTest.ReplacedDisksDoNotConfirmARolledBackEtcd`.

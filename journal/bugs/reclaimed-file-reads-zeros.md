@@ -15,7 +15,8 @@ Another such test then had writes to a reclaimed file acknowledged by servers wi
 
 A file without records [needed a further fix](reclaimed-empty-file-accepts-writes.md).
 
-**Still open.** After a loss beyond the redundancy, the delay remains. The horizon also makes a restarted server finish the rise before it serves, and a server cannot tell it from one behind which events were dropped.
-`ReclaimTest.ItDelaysNoTruncateAfterALossBeyondTheRedundancy` expects that failure.
+**Second fix.** That check covered only reads, and only after a loss beyond the redundancy, so a replaced disk accepted writes to a file that was deleted before the backup.
+Every server now asks etcd about each file from before the restore, for reads and writes, until its watermark has passed their ids. That replaces the horizon, and with it the delay.
+It costs one batched lookup for each server and used file, and one `Busy` for its first write (counted).
 
-**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles`, `ReclaimTest.ItDelaysNoTruncate` and `LifecycleTest.AReclaimedFileIsDeletedOnServersWithoutItsRecords`.
+**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles`, `ReplacedDisksRefuseAFileThatWasDeletedBeforeTheBackup`, `ReclaimTest` and `LifecycleTest.AReclaimedFileIsDeletedOnServersWithoutItsRecords`.

@@ -1,4 +1,4 @@
-# A restore misses two losses of which only etcd knew (open)
+# A restore missed two losses of which only etcd knew
 
 **Found by** the model that rewrote the restore, by reasoning; both now show in the simulator.
 
@@ -9,9 +9,6 @@
 
 **Cause.** No surviving disk has any trace of the lost writes.
 
-**Fix.** None. The first needs a flush on another server for every write, which is the cost that `none` exists to avoid. For the
-second, treating every shard as failed over [damaged the surviving disks](restore-damages-surviving-disks.md). An acting owner could
-wait for the snapshots of three other domains, which a cluster may not have; that was not tried.
+**Fix.** Both now leave [a record on other disks](../restore-witnesses.md) before a write is acknowledged.
 
-**Test.** `RestoreTest.AnOldDiskFromAfterTheLastSnapshotIsRefusedWithoutParity` and
-`TwoLostDisksHideNoWriteOfAFailoverThatNoSnapshotShows`, both expected failures.
+**Test.** `RestoreTest.AnOldDiskFromAfterTheLastSnapshotIsRefusedWithoutParity` and `LostDisksHideNoWriteOfAFailoverThatHasJustBegun`.

@@ -113,9 +113,13 @@ struct ServerInfo {
   // them.
   std::optional<RecordLoss> deferred_loss;
   std::uint64_t capacity_bytes = 0;  // Including the rebuild reserve. 0 if it was never reported.
+  // From a restore of etcd until the end of its repair, or a drain. Another disk may have been
+  // rolled back unnoticed, so no scan skips this one, and its shard gets no acting owner.
+  bool is_awaited = false;
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
             expired_revision, is_shut_down, shard, is_short_of_space, unfit_revision, domain,
-            domain_id, has_single_domain_file, has_skipped_files, deferred_loss, capacity_bytes)
+            domain_id, has_single_domain_file, has_skipped_files, deferred_loss, capacity_bytes,
+            is_awaited)
 };
 
 enum class RestoreState : std::uint8_t {
@@ -134,9 +138,10 @@ struct ClusterView {
   // There are several domains, and all files that span them are known to meet I19.
   bool are_domains_protected = false;
   RestoreState restore_state = RestoreState::kNone;
+  FileIdRange retained_ids;          // See FileIdFloorReply. Their release keeps `end`.
   std::int64_t service_time_ns = 0;  // Only in the reply to GetClusterViewRequest.
   SF_FIELDS(revision, settings, servers, domain_revision, are_domains_protected, has_failover,
-            restore_state, service_time_ns)
+            restore_state, retained_ids, service_time_ns)
 
   // Null if there is no such server.
   const ServerInfo* FindServer(ServerId id) const {

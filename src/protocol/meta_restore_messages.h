@@ -10,7 +10,8 @@ namespace stripeflow {
 // What etcd holds about the storage servers. Only the metadata service decodes it.
 struct MembershipSnapshotReply {
   std::string snapshot;
-  SF_FIELDS(snapshot)
+  Revision revision = 0;
+  SF_FIELDS(snapshot, revision)
 };
 
 struct GetMembershipSnapshotRequest {
@@ -29,6 +30,18 @@ struct WaitForSnapshotsRequest {
   // Otherwise it also returns once all live servers have saved it, even if there are none.
   bool awaits_down_servers = false;
   SF_FIELDS(view_revision, excluded_server, awaits_down_servers)
+};
+
+// An acting owner serves once this many other domains, or all that have a disk, have saved its
+// registration.
+inline constexpr std::size_t kFailoverWitnessCount = 3;
+
+// To a storage server, which replies once it has saved a snapshot of `revision` or a later one.
+struct SaveSnapshotRequest {
+  static constexpr MessageType kType = 119;
+  using Reply = EmptyReply;
+  Revision revision = 0;
+  SF_FIELDS(revision)
 };
 
 // EIO if a restore of etcd has been accepted since `revision`, whose change may thus be lost.

@@ -171,15 +171,4 @@ bool CanChangeDomains(const ClusterView& view) {
          });
 }
 
-bool MaySkipDamagedFiles(const ClusterView& view, ServerId server) {
-  const ServerInfo* self = view.FindServer(server);
-  if (view.restore_state == RestoreState::kNone || self == nullptr || !self->MayLackUnknownFiles())
-    return false;
-  return view.settings.redundancy == Redundancy::kNone ||
-         std::ranges::any_of(view.servers, [&](const ServerInfo& peer) {
-           return peer.id != server && peer.MayLackUnknownFiles() &&
-                  !IsLossCoveredInAllFiles(view, peer.id, server);
-         });
-}
-
 }  // namespace stripeflow

@@ -88,8 +88,4 @@ bool NeedsDomainChange(const ClusterView& view, ServerId server);
 // A change would end the protection that the repair of a lost domain relies on.
 bool CanChangeDomains(const ClusterView& view);
 
-// Whether the repairs of `server` may leave out a file that needs a damage mark, because a restored
-// etcd lacks that file.
-bool MaySkipDamagedFiles(const ClusterView& view, ServerId server);
-
 }  // namespace stripeflow

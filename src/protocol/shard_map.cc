@@ -26,6 +26,7 @@ bool CanFailOver(const ClusterView& view, ServerId shard) {
   if (!view.has_failover) return false;
   bool has_survivor = false;
   for (const ServerInfo& server : view.servers) {
+    if (server.id == shard && server.is_awaited) return false;
     if (server.id == shard) continue;
     if (LacksDisk(server) && !view.ShareFailureDomain(server.id, shard)) return false;
     has_survivor |= CanHostActingOwner(server);
@@ -51,7 +52,7 @@ bool IsOtherServerRepairing(const ClusterView& view, ServerId shard) {
 
 ServerId ChooseActingOwner(const ClusterView& view, ServerId shard) {
   const ServerInfo* info = view.FindServer(shard);
-  if (info == nullptr || info->expired_revision == 0) return kNoServer;
+  if (info == nullptr || info->expired_revision == 0 || info->is_awaited) return kNoServer;
   // A shard that has moved already needs an owner in any case.
   if (!info->IsActing() && !info->shard.is_rebuilt && !CanFailOver(view, shard)) return kNoServer;
   std::map<ServerId, std::size_t> shard_counts;

@@ -27,6 +27,7 @@ struct RedundancyContext {
   RedundancyStatistics statistics;
   // This disk is known to have lost acknowledged records, and their repair is unfinished.
   bool has_lost_records = false;
+  std::vector<FileIdRange> recreated_ids;  // The same for these files only. See LostEvents.
   bool is_repairing = options.repair_order.has_value();
   // The shard had an acting owner, and the scan for what was written meanwhile is unfinished.
   bool is_scanning_after_return = false;
@@ -56,7 +57,11 @@ struct RedundancyContext {
   std::optional<RecordLoss> GetRecordLoss() const {
     if (!has_lost_records) {
       const ServerInfo* self = peers.view().FindServer(server_id());
-      return self != nullptr ? self->deferred_loss : std::nullopt;
+      std::optional<RecordLoss> loss = self != nullptr ? self->deferred_loss : std::nullopt;
+      if (recreated_ids.empty()) return loss;
+      if (!loss) loss = RecordLoss{GetFirstVersion(), {}};
+      loss->file_ids.insert(loss->file_ids.end(), recreated_ids.begin(), recreated_ids.end());
+      return loss;
     }
     if (!HasStaleDisk()) return RecordLoss{GetFirstVersion()};
     // A restart during the repair must not mark what was written since the loss.

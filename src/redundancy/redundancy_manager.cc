@@ -90,14 +90,12 @@ RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service&
     // NOLINTNEXTLINE(modernize-make-unique): it cannot initialize an aggregate in place.
     : components_(new Components{{loop, service, store, meta, host, options, view.settings,
                                   PeerTable(loop, network, options.cluster_key, view),
-                                  LayoutCache(meta), Throttle(loop), RecentRanges(store)}}),
-      may_have_unmarked_damage_(MaySkipDamagedFiles(view, options.server_id)) {}
+                                  LayoutCache(meta), Throttle(loop), RecentRanges(store)}}) {}
 
 RedundancyManager::~RedundancyManager() = default;
 
 void RedundancyManager::UpdatePeers(const ClusterView& view) {
   components_->context.peers.Update(view);
-  may_have_unmarked_damage_ = MaySkipDamagedFiles(view, components_->context.server_id());
   components_->reserve.UpdateLimit();
 }
 
@@ -162,11 +160,6 @@ bool RedundancyManager::HasOnlyMarksPending() const {
 
 bool RedundancyManager::IsScanningAfterReturn() const {
   return components_->context.is_scanning_after_return;
-}
-
-Task<Status> RedundancyManager::CheckFileExists(FileId file) {
-  const Status status = (co_await components_->context.layouts.GetLayout(file)).status();
-  co_return status.ok() || status.code() == ESTALE ? status : Status(kRetryError, status.message());
 }
 
 Task<Status> RedundancyManager::WaitUntilCaughtUp(FileId file, TimePoint deadline) {

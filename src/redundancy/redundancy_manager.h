@@ -101,11 +101,6 @@ class RedundancyManager {
   bool HasOnlyMarksPending() const;
   // Whether the catch-up may still add a failed write's copy to a range that it lets clients read.
   bool IsScanningAfterReturn() const;
-  // Whether a file that a restored etcd lacks may have lost more than parity covers. It has no
-  // damage mark, so a read or size query must then first call CheckFileExists.
-  bool MayHaveUnmarkedDamage() const { return may_have_unmarked_damage_; }
-  // Returns ESTALE if etcd lacks `file`.
-  Task<Status> CheckFileExists(FileId file);
 
   // Returns the verified data of a fragment of this home that is kMissing, kRemote, or kStored with
   // a checksum error, from its delegate or from parity. Missing and damaged data is also stored.
@@ -141,7 +136,6 @@ class RedundancyManager {
  private:
   struct Components;
   std::unique_ptr<Components> components_;
-  bool may_have_unmarked_damage_;
 };
 
 }  // namespace stripeflow

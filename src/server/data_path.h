@@ -63,6 +63,7 @@ class DataPath final : private RedundancyHost {
   Store& store_;
   Membership& membership_;
   FileEventApplier& events_;
+  ExistenceChecker existence_;
   VersionAuthority versions_;
   ChangeTable changes_;
   SealTable seals_;

@@ -9,7 +9,7 @@ Task<Status> ServerContext::WaitUntilCaughtUp(FileId file, Duration timeout) con
 }
 
 Task<Status> ServerContext::CheckFileExists(FileId file, const FileState& state) const {
-  if (MayHaveUnmarkedDamage()) SF_CO_RETURN_IF_ERROR(co_await redundancy.CheckFileExists(file));
+  SF_CO_RETURN_IF_ERROR(co_await existence.CheckFile(file));
   if (!state.migration.IsSealed()) co_return Status();
   // An acting owner sees the seal of the disks before it gets the request of the migration.
   if (!is_acting) seals.NoteStoredSeal(file);

@@ -7,6 +7,7 @@
 #include "server/control/seal_table.h"
 #include "server/control/size_watch_table.h"
 #include "server/control/version_authority.h"
+#include "server/events/existence_checker.h"
 #include "server/events/file_event_applier.h"
 #include "server/health/health_monitor.h"
 #include "server/membership/lease.h"
@@ -21,6 +22,7 @@ struct ServerContext {
   Store& store;
   const Lease& lease;
   FileEventApplier& events;
+  ExistenceChecker& existence;
   VersionAuthority& versions;
   ChangeTable& changes;
   SealTable& seals;
@@ -34,13 +36,9 @@ struct ServerContext {
 
   // Returns kRetryError unless the disk is known to be current for `file` within `timeout` (I11).
   Task<Status> WaitUntilCaughtUp(FileId file, Duration timeout) const;
-  // A file that a restored etcd lacks may be damaged without a mark, until its deletion is applied.
-  bool MayHaveUnmarkedDamage() const {
-    return redundancy.MayHaveUnmarkedDamage() || events.is_synchronizing();
-  }
   // A copy may have replaced a sealed file, and have newer bytes.
-  bool NeedsExistenceCheck(const FileState& state) const {
-    return state.migration.IsSealed() || MayHaveUnmarkedDamage();
+  bool NeedsExistenceCheck(FileId file, const FileState& state) const {
+    return state.migration.IsSealed() || existence.NeedsCheck(file);
   }
   // Await this before answering from such a file. Returns ESTALE if it was replaced before the
   // call, or if etcd lacks it.

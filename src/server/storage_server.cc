@@ -2,13 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/placement.h"
+#include "protocol/meta_restore_messages.h"
 #include "protocol/shard_map.h"
 #include "server/data_path.h"
 #include "server/events/deletion_relay.h"
 #include "server/health/health_monitor.h"
 #include "server/health/return_delay.h"
 #include "server/membership/acting_owners.h"
+#include "server/membership/failover_witnesses.h"
 #include "server/membership/peer_positions.h"
 #include "server/membership/position_publisher.h"
 #include "server/membership/registration.h"
@@ -142,6 +143,8 @@ class StorageServer::Implementation {
         [this](CallContext&, PeerPositionRequest request) { return HandlePeerPosition(request); });
     service_->HandleCalls<RefreshViewRequest>(
         [this](CallContext&, RefreshViewRequest) { return RefreshView(); });
+    service_->HandleCalls<SaveSnapshotRequest>(
+        [this](CallContext&, SaveSnapshotRequest request) { return SaveSnapshot(request); });
     meta_.emplace(loop_, network_, Credentials{.secret = options_.cluster_key},
                   options_.meta_addresses);
     return {};
@@ -161,6 +164,11 @@ class StorageServer::Implementation {
     co_return EmptyReply();
   }
 
+  Task<Result<EmptyReply>> SaveSnapshot(SaveSnapshotRequest request) {
+    if (!snapshots_ || !membership_) co_return MakeNoDiskError(options_.server_id);
+    co_return co_await snapshots_->SaveRevision(request.revision);
+  }
+
   void Join(const RegisterReply& registration) {
     incarnation_ = registration.incarnation;
     FileEventApplier::Options event_options{
@@ -170,7 +178,8 @@ class StorageServer::Implementation {
                 ? registration.published.event_revision
                 : static_cast<Revision>(store_.GetVariable(Variable::kEventRevision)),
         .has_missed_deletions = registration.repair && registration.repair->stale_incarnation != 0,
-        .follows_restore = registration.view.restore_state != RestoreState::kNone};
+        .retained_ids = registration.view.retained_ids,
+        .lease_duration = registration.view.settings.GetLeaseDuration()};
     if (!options_.IsActing()) event_options.max_tombstone_count = 2 * options_.scan_page_size;
     events_.emplace(*meta_, store_, event_options, [this](FileId file, bool is_truncate) {
       if (data_path_) data_path_->NoteFileEvent(file, is_truncate);
@@ -204,9 +213,6 @@ class StorageServer::Implementation {
     health_->UpdateView(view);
     if (snapshots_) snapshots_->NoteView(view);
     if (publisher_) publisher_->NoteViewChange();
-    const bool may_skip_files = MaySkipDamagedFiles(view, options_.server_id);
-    if (std::exchange(may_skip_files_, may_skip_files) && !may_skip_files)
-      events_->StartSynchronizing();
     if (data_path_) data_path_->UpdatePeers(view);
     if (!options_.IsActing()) return acting_owners_.UpdateView(view, *service_);
     const ServerInfo* self = view.FindServer(options_.server_id);
@@ -282,11 +288,13 @@ class StorageServer::Implementation {
       const Status status = co_await events_->Synchronize();
       is_synchronized = status.ok();
     }
+    const ServerInfo* self = registration.view.FindServer(options_.server_id);
+    if (self != nullptr && self->HasAbsentDisk())
+      co_await SaveFailoverOnPeers(loop_, network_, *membership_, options_);
     // The read leases of the previous incarnation are unknown.
     if (incarnation_ > 1) co_await SleepUntil(loop_, lease_expiry);
     SF_CO_RETURN_IF_ERROR(co_await membership_->StartUsingDisk());
     // A restore must know that this disk lacks records, or that a rebuilt shard needs it again.
-    const ServerInfo* self = registration.view.FindServer(options_.server_id);
     if (registration.repair && registration.repair->stale_incarnation != 0 && self != nullptr &&
         (self->is_degraded || self->shard.has_returned)) {
       co_await snapshots_->WaitUntilSaved(membership_->view().revision);
@@ -337,7 +345,6 @@ class StorageServer::Implementation {
   const std::optional<Host> host_;
   const TimePoint start_time_;
   Incarnation incarnation_ = 0;
-  bool may_skip_files_ = false;
   std::optional<ServerState> end_state_;
   std::optional<Health> return_delay_cause_;
   std::uint32_t delayed_return_count_ = options_.delayed_return_count;

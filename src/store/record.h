@@ -31,6 +31,14 @@ struct UpdateFile {
   SF_FIELDS(file, update)
 };
 
+// Like UpdateFile, but also for a file that counts as deleted only by Variable::kFileIdWatermark.
+// EAGAIN while the store still removes records of the file.
+struct RecreateFile {
+  FileId file = 0;
+  FileState update;
+  SF_FIELDS(file, update)
+};
+
 // Freeing an absent fragment or group succeeds.
 struct FreeFragment {
   FileId file = 0;
@@ -66,7 +74,7 @@ struct SetVariable {
   SF_FIELDS(variable, value)
 };
 
-using Record =
-    std::variant<PutFragment, PutGroup, UpdateFile, FreeFragment, FreeGroup, SetVariable>;
+using Record = std::variant<PutFragment, PutGroup, UpdateFile, FreeFragment, FreeGroup, SetVariable,
+                            RecreateFile>;
 
 }  // namespace stripeflow

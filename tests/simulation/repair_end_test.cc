@@ -1,3 +1,4 @@
+#include "meta_client/draining.h"
 #include "simulation/failover_fixture.h"
 
 namespace stripeflow::simulation {
@@ -23,6 +24,8 @@ TEST_F(RepairEndTest, SurvivesARestoreWithoutTheReportOfTheRepairedServer) {
   scenario_->RestoreEtcd(backup);
   scenario_->Run(scenario_->AcceptRestore());
   for (const ServerId id : {0, 2, 3, 4}) GetServer(id).Start();
+  scenario_->RunFor(3 * config_.lease_duration);
+  SF_EXPECT_OK(scenario_->Run(SetServerDraining(scenario_->control_meta(), 1, true, kLongTimeout)));
   WaitForFailover(1);
   GetServer(2).ReplaceDrive({});
   for (const ServerId id : {1, 2}) GetServer(id).Start();

@@ -14,6 +14,7 @@
 namespace stripeflow::simulation {
 namespace {
 
+constexpr Extent kFirstUnit = {0, kStripeSize};
 constexpr Extent kWholeFile = {0, 40 * kStripeSize};
 
 class RestoreTest : public testing::Test {
@@ -65,8 +66,22 @@ class RestoreTest : public testing::Test {
     scenario_->RunFor(5 * config_.lease_duration);
   }
 
-  // Follows the runbook, but leaves `absent_servers` stopped.
+  // Follows the runbook, which drains `absent_servers`.
   void Restore(const std::set<ServerId>& absent_servers = {}) {
+    RestoreWithout(absent_servers);
+    if (absent_servers.empty()) return;
+    const auto is_finished = [&] {
+      return scenario_->GetView().restore_state == RestoreState::kFinished;
+    };
+    ASSERT_TRUE(scenario_->RunUntil(is_finished, 1min, "expected the end of the restore"));
+    for (const ServerId id : absent_servers) {
+      const ClusterView view = scenario_->GetView();
+      if (view.FindServer(id) != nullptr && !view.FindServer(id)->shard.is_rebuilt)
+        SetDraining(id, true);
+    }
+  }
+  // Leaves `absent_servers` stopped.
+  void RestoreWithout(const std::set<ServerId>& absent_servers) {
     for (Node* node : scenario_->ListNodes()) node->Kill();
     scenario_->RestoreEtcd(backup_);
     scenario_->Run(scenario_->AcceptRestore());
@@ -103,6 +118,19 @@ class RestoreTest : public testing::Test {
   void SetSnapshots(const std::string& snapshot) {
     for (const auto& server : scenario_->servers())
       server->drive().contents().membership_snapshot = snapshot;
+  }
+
+  // Overwrites kFirstUnit, and rolls the disk of the home of `unit_index` back to before that.
+  ServerNode& RollBackOverwrite(std::uint64_t unit_index = 0) {
+    scenario_->RunFor(5s);
+    ServerNode& server = scenario_->GetHome(*file_, unit_index * kStripeSize);
+    const simulator::DriveContents old_disk = server.drive().contents();
+    scenario_->Write(*file_, kFirstUnit);
+    server.ReplaceDrive(old_disk);
+    return server;
+  }
+  Status ReadFirstUnit() {
+    return scenario_->Run(scenario_->client().Read(*file_, {kFirstUnit}, 1min)).status();
   }
 
   // The history checks the size and the bytes.
@@ -420,7 +448,7 @@ TEST_F(RestoreTest, ADiskWithoutASnapshotDoesNotReplaceTheReportOfALateServer) {
                                   "expected a registration"));
   GetServer(1).Kill();
   GetServer(1).drive().contents().membership_snapshot.clear();
-  Restore({0});
+  RestoreWithout({0});
   scenario_->RunFor(5 * config_.lease_duration);
   GetServer(0).Start();
   ASSERT_TRUE(scenario_->RunUntilHealthy());
@@ -507,33 +535,84 @@ TEST_F(RestoreTest, WritesOfAFailoverThatNoSnapshotShowsSurvive) {
   ExpectIntactDuringAndAfterRepair();
 }
 
-// An expected failure: nothing shows that the two disks had newer fragments of server 1.
-TEST_F(RestoreTest, TwoLostDisksHideNoWriteOfAFailoverThatNoSnapshotShows) {
-  config_.server_count = 3;
-  Start();
-  WriteDuringUnsavedFailover();
-  scenario_->history.allowances().has_lost_data = true;
-  for (const ServerId id : {0, 2}) GetServer(id).ReplaceDrive({});
-  Restore();
-  ASSERT_TRUE(scenario_->RunUntilHealthy());
-  scenario_->Write(*file_, {2 * kWholeFile.size, 1});  // The size marks may be lost.
-  for (std::uint64_t offset = 0; offset < 3 * kStripeSize; offset += kStripeSize) {
-    std::ignore = scenario_->Run(scenario_->client().Read(*file_, {{offset, kStripeSize}}, 30s));
+TEST_F(RestoreTest, LostDisksHideNoWriteOfAFailoverThatHasJustBegun) {
+  for (const auto& [server_count, lost_count] : {std::pair(3, 2), {4, 2}, {6, 2}, {5, 3}}) {
+    SCOPED_TRACE(fmt::format("server_count={} lost_count={}", server_count, lost_count));
+    config_.server_count = server_count;
+    Start();
+    scenario_->RunFor(5s);
+    ServerNode& home = scenario_->GetHome(*file_, 0);
+    std::map<ServerId, LogPosition> positions;
+    for (const auto& server : scenario_->servers())
+      positions[server->id()] = server->store()->GetMaxMemberPosition(home.id());
+    home.Kill();
+    scenario_->Write(*file_, kFirstUnit);
+    std::vector<ServerId> peers(file_->handle.layout.servers.begin() + 1,
+                                file_->handle.layout.servers.end());
+    const auto has_record = [&](ServerId id) {
+      return GetServer(id).GetStatus().handoff.delegated_bytes != 0 ||
+             GetServer(id).store()->GetMaxMemberPosition(home.id()) != positions[id];
+    };
+    const auto others = std::ranges::partition(peers, has_record);
+    peers.erase(std::max(others.begin(), peers.begin() + lost_count), peers.end());
+    scenario_->history.allowances().has_lost_data = true;
+    for (const ServerId id : peers) GetServer(id).ReplaceDrive({});
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    scenario_->Write(*file_, {2 * kWholeFile.size, 1});  // The size marks may be lost.
+    EXPECT_EQ(ReadFirstUnit().code(), EIO);
   }
-  EXPECT_NONFATAL_FAILURE(scenario_.reset(), "expected one of");
 }
 
-// An expected failure: only the lost etcd had the position that the disk had published.
 TEST_F(RestoreTest, AnOldDiskFromAfterTheLastSnapshotIsRefusedWithoutParity) {
   config_.redundancy = Redundancy::kNone;
-  Start();
-  scenario_->RunFor(5s);
-  const simulator::DriveContents old_disk = GetServer(1).drive().contents();
-  scenario_->Write(*file_, kWholeFile);
-  GetServer(1).ReplaceDrive(old_disk);
-  Restore();
-  scenario_->RunFor(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(GetServer(1).is_running()), "is_running");
+  for (const int server_count : {2, 5}) {
+    config_.server_count = server_count;
+    Start();
+    const ServerNode& home = RollBackOverwrite();
+    Restore();
+    scenario_->RunFor(1min);
+    EXPECT_EQ(home.exit_status().value_or(Status()).code(), EMEDIUMTYPE);
+  }
+}
+
+TEST_F(RestoreTest, AnOldDiskWaitsForEachAbsentServer) {
+  config_.server_count = 4;
+  for (const auto& [redundancy, has_failover] : {std::pair(Redundancy::kParity, true),
+                                                 {Redundancy::kParity, false},
+                                                 {Redundancy::kNone, false}}) {
+    config_.redundancy = redundancy;
+    config_.has_failover = has_failover;
+    for (std::uint64_t index = 1; index < config_.server_count; ++index) {
+      SCOPED_TRACE(fmt::format("redundancy={} has_failover={} index={}",
+                               static_cast<int>(redundancy), has_failover, index));
+      Start();
+      const ServerNode& home = RollBackOverwrite();
+      ServerNode& absent_server = scenario_->GetHome(*file_, index * kStripeSize);
+      RestoreWithout({absent_server.id()});
+      EXPECT_EQ(ReadFirstUnit().code(), ETIMEDOUT);
+      absent_server.Start();
+      if (redundancy == Redundancy::kParity) {
+        ExpectIntactDuringAndAfterRepair();
+      } else {
+        scenario_->RunFor(1min);
+        EXPECT_EQ(home.exit_status().value_or(Status()).code(), EMEDIUMTYPE);
+      }
+    }
+  }
+}
+
+TEST_F(RestoreTest, AnAbsentHomeIsNotComputedFromAnOldDisk) {
+  config_.server_count = 3;
+  for (const std::uint64_t index : {1, 2}) {
+    Start();
+    ServerNode& home = scenario_->GetHome(*file_, 0);
+    RollBackOverwrite(index);
+    RestoreWithout({home.id()});
+    EXPECT_EQ(ReadFirstUnit().code(), ETIMEDOUT);
+    home.Start();
+    ExpectIntactDuringAndAfterRepair();
+  }
 }
 
 TEST_F(RestoreTest, WithoutParityAnAbsentServerBlocksOnlyItsOwnBytes) {
@@ -665,7 +744,7 @@ TEST_F(RestoreTest, AReplacedDiskDoesNotEndTheRestoreOfTwoDomains) {
   GetServer(1).options().accepts_data_loss = false;
   scenario_->Write(*file_, kWholeFile);
   GetServer(1).ReplaceDrive(old_disk);
-  Restore({0});
+  RestoreWithout({0});
   scenario_->RunFor(1min);
   EXPECT_EQ(GetServer(1).GetStatus().state, ServerState::kStarting);
   GetServer(0).Start();
@@ -708,7 +787,7 @@ TEST_F(RestoreTest, OneOfTwoDomainsSavesTheCancellationOfADrain) {
     EXPECT_EQ(wait_for_snapshots().code(), ETIMEDOUT);
     GetServer(2).Start();
     SF_EXPECT_OK(wait_for_snapshots());
-    Restore({0, 2});
+    RestoreWithout({0, 2});
     scenario_->RunFor(1min);
     GetServer(2).Start();
     scenario_->RunFor(1min);
@@ -802,6 +881,14 @@ class SecondRestoreTest : public RestoreTest {
     }
   }
 
+  void ExpectStaleHandle(TrackedFile& file) {
+    CheckedClient& client = scenario_->client();
+    EXPECT_EQ(scenario_->Run(client.Write(file, {{0, 1}}, kLongTimeout)).code(), ESTALE);
+    EXPECT_EQ(scenario_->Run(client.Extend(file, 2 * kWholeFile.size, kLongTimeout)).code(),
+              ESTALE);
+    EXPECT_EQ(scenario_->Run(client.Read(file, {{0, 1}}, kLongTimeout)).status().code(), ESTALE);
+  }
+
   TrackedFile* newer_file_ = nullptr;
 };
 
@@ -862,18 +949,29 @@ TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
   }
 }
 
-// A known issue: the new disk has no watermark while the restore retains file ids.
-TEST_F(SecondRestoreTest, AReplacedDiskRefusesWritesToAFileThatWasDeletedBeforeTheBackup) {
-  config_.redundancy = Redundancy::kNone;
-  Start();
-  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
-  DeleteManyFiles();
-  backup_ = scenario_->BackUpEtcd();
-  Restore();
-  ASSERT_TRUE(scenario_->RunUntilHealthy());
-  ReplaceDisks({scenario_->GetHome(*file_, 0).id()});
-  const Status status = scenario_->Run(scenario_->client().Write(*file_, {{0, 1}}, kLongTimeout));
-  test::ExpectKnownFailure(status.code(), /*failure=*/0, /*success=*/ESTALE);
+TEST_F(SecondRestoreTest, ReplacedDisksRefuseAFileThatWasDeletedBeforeTheBackup) {
+  config_.server_count = 3;
+  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
+    config_.redundancy = redundancy;
+    Start();
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
+    DeleteManyFiles();
+    backup_ = scenario_->BackUpEtcd();
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    ReplaceDisks({0, 1, 2});
+    ExpectStaleHandle(*file_);
+  }
+}
+
+TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksRefusesCalls) {
+  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
+    config_.redundancy = redundancy;
+    Start();
+    RestoreOlderBackup();
+    newer_file_->possible_names.insert(kNoName);
+    ExpectStaleHandle(*newer_file_);
+  }
 }
 
 class EarlyEmptyDiskTest : public SecondRestoreTest {
@@ -929,33 +1027,40 @@ TEST_F(EarlyEmptyDiskTest, NewServersDeleteNoNewerFileAfterARestartOfTheServices
 
 class RaisedFloorTest : public SecondRestoreTest {
  protected:
-  // The servers 2 to 4 have been down since the backup, so they confirm it, and the floor rises.
-  // `newer_file_` is on the servers 0 and 1.
-  void RestoreAfterRiseOfFloor(bool starts_empty_disk) {
-    config_.redundancy = Redundancy::kNone;
+  RaisedFloorTest() { config_.redundancy = Redundancy::kNone; }
+
+  // `newer_file_` is on the first `file_server_count` servers. The others have been down since the
+  // backup, so they confirm it, and the floor rises. `empty_servers` start with them.
+  void RestoreAfterRiseOfFloor(const std::vector<ServerId>& empty_servers,
+                               ServerId file_server_count = 2) {
+    config_.has_failover = false;
     Start();
-    for (const ServerId id : {2, 3, 4}) {
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
+    for (ServerId id = file_server_count; id < config_.server_count; ++id) {
       SetDraining(id, true);
       GetServer(id).RequestStop();
     }
     scenario_->RunFor(1min);
     scenario_->CreateFile("/older");
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/older", kNoName, kLongTimeout)));
     backup_ = scenario_->BackUpEtcd();
     newer_file_ = &scenario_->CreateFile("/newer");
     scenario_->Write(*newer_file_, kWholeFile);
     const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
     for (Node* node : scenario_->ListNodes()) node->Kill();
     scenario_->RestoreEtcd(backup_);
-    for (const ServerId id : {2, 3, 4}) GetServer(id).Start();
-    if (starts_empty_disk) {
-      GetServer(1).ReplaceDrive({});
-      GetServer(1).options().accepts_data_loss = true;
-      GetServer(1).Start();
+    for (ServerId id = file_server_count; id < config_.server_count; ++id) GetServer(id).Start();
+    for (const ServerId id : empty_servers) {
+      GetServer(id).ReplaceDrive({});
+      GetServer(id).options().accepts_data_loss = true;
+      GetServer(id).Start();
     }
     scenario_->RunFor(1min);
     const FileIdFloorRequest request{.must_be_current = true};
     const auto reply = scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max()));
     ASSERT_GT(test::GetValue(reply).floor, newer_file_->id());
+    scenario_->RunFor(1min);
+    for (const ServerId id : empty_servers) EXPECT_GT(GetWatermark(id), newer_file_->id());
     backup_ = scenario_->BackUpEtcd();
     Restore();
     ASSERT_TRUE(scenario_->RunUntilHealthy());
@@ -966,15 +1071,34 @@ class RaisedFloorTest : public SecondRestoreTest {
 };
 
 TEST_F(RaisedFloorTest, ItDeletesNoNewerFile) {
-  RestoreAfterRiseOfFloor(/*starts_empty_disk=*/false);
+  RestoreAfterRiseOfFloor({});
   ExpectIntact(*newer_file_);
 }
 
-// A known issue: the watermark of the empty disk passes for a deletion.
 TEST_F(RaisedFloorTest, AnEmptyDiskDeletesNoNewerFile) {
-  RestoreAfterRiseOfFloor(/*starts_empty_disk=*/true);
+  RestoreAfterRiseOfFloor({1});
   const auto state = scenario_->Run(GetServer(0).store()->GetFileState(newer_file_->id()));
-  test::ExpectKnownFailure(test::GetValue(state).is_deleted, /*failure=*/true, /*success=*/false);
+  EXPECT_FALSE(test::GetValue(state).is_deleted);
+  scenario_->history.allowances().has_lost_data = true;
+  scenario_->Write(*newer_file_, {2 * kWholeFile.size, 1});  // The size mark may be lost.
+  ExpectReadableExcept({1});
+}
+
+TEST_F(RaisedFloorTest, AnEmptyDiskIsRepairedForTheNewerFile) {
+  config_.redundancy = Redundancy::kParity;
+  config_.server_count = 7;
+  RestoreAfterRiseOfFloor({1}, /*file_server_count=*/3);
+  ExpectIntact(*newer_file_);
+  SF_EXPECT_OK(AuditProtection(*scenario_));
+}
+
+TEST_F(RaisedFloorTest, TwoEmptyDisksLeaveTheBytesOfTheOthersReadable) {
+  config_.redundancy = Redundancy::kParity;
+  config_.server_count = 9;
+  RestoreAfterRiseOfFloor({1, 2}, /*file_server_count=*/4);
+  scenario_->history.allowances().has_lost_data = true;
+  scenario_->Write(*newer_file_, {2 * kWholeFile.size, 1});  // The size marks may be lost.
+  ExpectReadableExcept({1, 2});
 }
 
 TEST_F(SecondRestoreTest, ReplacedDisksDoNotConfirmARolledBackEtcd) {
@@ -1039,14 +1163,13 @@ TEST_F(ReclaimTest, ItDelaysNoTruncate) {
   EXPECT_FALSE(DoesTruncateWaitForWatermark());
 }
 
-// A known issue: the servers compare their files with the namespace before they apply an event.
 TEST_F(ReclaimTest, ItDelaysNoTruncateAfterALossBeyondTheRedundancy) {
   config_.redundancy = Redundancy::kNone;
   Start();
   RestoreOlderBackup();
   scenario_->history.allowances().has_lost_data = true;
   ReplaceDisks({1});
-  test::ExpectKnownFailure(DoesTruncateWaitForWatermark(), /*failure=*/true, /*success=*/false);
+  EXPECT_FALSE(DoesTruncateWaitForWatermark());
 }
 
 TEST_F(ReclaimTest, AnOpenFileWithoutRecordsRefusesWrites) {

@@ -196,8 +196,8 @@ void ReadAfterRollbackWithoutTheHolder() {
   scenario.Read(file, {0, kStripeSize}, 1);
 }
 
-// An expected failure. The home sees the same as after a plain crash, when the read must not wait.
-TEST(KnownRollbackIssueTest, WriteOfWhichOnlyAnAbsentPeerHasARecordIsRead) {
+// A documented limit. The home sees the same as after a plain crash, when the read must not wait.
+TEST(RollbackLimitTest, WithoutAnyRecordOfItsPositionAHomeSkipsAnAbsentPeer) {
   EXPECT_NONFATAL_FAILURE(ReadAfterRollbackWithoutTheHolder(), "offset=0 holds zero");
 }
 

@@ -7,6 +7,7 @@
 #include "meta/membership/unfit_servers.h"
 #include "meta/namespace/file_id_floor.h"
 #include "meta/namespace/file_queries.h"
+#include "meta/restore/awaited_servers.h"
 #include "meta/restore/skipped_files.h"
 #include "protocol/file_list_cursor.h"
 
@@ -93,6 +94,7 @@ Task<Status> RenewLease(Operation& operation, const HeartbeatRequest& request) {
   if (ends_repair) {
     record.repair.reset();
     record.is_degraded = false;
+    operation.Delete(kAwaitedServers.GetKey(request.server));
   }
   if (ends_repair || !record.is_live) {
     record.is_live = true;
@@ -315,6 +317,7 @@ Task<Result<EmptyReply>> SetDraining(ViewCache& views, Operation& operation,
   is_evacuating = request.is_draining && (is_evacuating || request.evacuates);
   WriteShard(operation, request.server, shard.value);
   record.is_draining = request.is_draining;
+  if (request.is_draining) operation.Delete(kAwaitedServers.GetKey(request.server));
   WriteServer(operation, request.server, record);
   co_return EmptyReply();
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "meta/membership/failure_domains.h"
+#include "meta/restore/awaited_servers.h"
 #include "meta/restore/skipped_files.h"
 
 namespace stripeflow::meta {
@@ -51,6 +52,7 @@ Task<Status> ViewCache::Reload() {
                                    kSingleDomainServers.GetRange(),
                                    kSkippedFiles.GetRange(),
                                    kCapacities.GetRange(),
+                                   kAwaitedServers.GetRange(),
                                    {kRestoreKey}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
@@ -62,6 +64,7 @@ Task<Status> ViewCache::Reload() {
   const std::set<ServerId> full_servers = ParseServerIds(kFullServers, result.ranges[5]);
   const std::set<ServerId> single_domain_servers =
       ParseServerIds(kSingleDomainServers, result.ranges[7]);
+  const std::set<ServerId> awaited_servers = ParseServerIds(kAwaitedServers, result.ranges[10]);
   for (const KeyValue& marker : result.ranges[0].entries) view.revision = marker.revision;
   for (const KeyValue& entry : result.ranges[1].entries) {
     SF_CO_ASSIGN_OR_RETURN(const ServerRecord record, DecodeValue<ServerRecord>(entry));
@@ -78,7 +81,8 @@ Task<Status> ViewCache::Reload() {
                             .is_shut_down = record.is_shut_down,
                             .shard = shards[id],
                             .is_short_of_space = full_servers.contains(id),
-                            .has_single_domain_file = single_domain_servers.contains(id)});
+                            .has_single_domain_file = single_domain_servers.contains(id),
+                            .is_awaited = awaited_servers.contains(id)});
   }
   for (const KeyValue& entry : result.ranges[6].entries) {
     SF_CO_ASSIGN_OR_RETURN(const UnfitRecord record, DecodeValue<UnfitRecord>(entry));
@@ -98,6 +102,7 @@ Task<Status> ViewCache::Reload() {
   SF_CO_RETURN_IF_ERROR(AddSkippedFiles(result.ranges[8], view));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges.back()));
   if (restore.exists()) {
+    view.retained_ids = restore.value.retained_ids;
     view.restore_state =
         restore.value.is_pending ? RestoreState::kPending : RestoreState::kFinished;
   }

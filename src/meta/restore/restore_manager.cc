@@ -5,19 +5,18 @@
 #include <map>
 #include <set>
 
-#include "meta/events/event_compactor.h"
+#include "meta/restore/awaited_servers.h"
 #include "meta/restore/generation.h"
 #include "meta/restore/membership_snapshot.h"
 #include "meta/restore/skipped_files.h"
-#include "protocol/placement.h"
 
 namespace stripeflow::meta {
 namespace {
 
 // The reports lag etcd by a few seconds. This exceeds what it can have issued in that time.
 constexpr Incarnation kIncarnationGap = 1024;
-// Each server takes up to seven operations.
-constexpr std::size_t kBatchServerCount = kMaxTransactionOperationCount / 8;
+// Each server takes up to eight operations.
+constexpr std::size_t kBatchServerCount = kMaxTransactionOperationCount / 9;
 
 struct ReportRecord {
   Incarnation incarnation = 0;
@@ -60,35 +59,70 @@ void AddReplacement(SnapshotEntry& entry, const ReportedDisk& disk,
   if (skipped != skipped_files.end()) skipped->stale_incarnation = disk.incarnation;
 }
 
-// Returns the servers that have not reported, unless the other reports are sufficient. Those of one
-// domain never are: its disks may have been replaced, which only another domain's snapshot shows.
-std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
-                                         const ReporterMap& reporters, Redundancy redundancy) {
-  std::vector<SnapshotEntry> members = snapshot.entries;
-  std::erase_if(members, [](const SnapshotEntry& entry) {
-    return entry.server.is_removed || entry.shard.state.is_retired;
-  });
-  const bool has_domains = std::ranges::any_of(members, [&](const SnapshotEntry& entry) {
-    return entry.domain.name != members.front().domain.name;
-  });
-  std::vector<ServerId> missing_servers;
-  std::set<std::string> domains;
-  std::set<std::string> reported_domains;
-  std::set<std::string> missing_domains;
-  for (const SnapshotEntry& entry : members) {
-    const std::string domain = has_domains ? entry.domain.name : std::to_string(entry.id);
-    domains.insert(domain);
-    if (reporters.contains(entry.id)) {
-      if (reporters.at(entry.id).has_snapshot) reported_domains.insert(domain);
-    } else if (!entry.shard.state.is_rebuilt) {
-      missing_servers.push_back(entry.id);
-      missing_domains.insert(domain);
-    }
+// The failure domain of each server that is neither removed nor retired.
+std::map<ServerId, std::string> ListDomains(const MembershipSnapshot& snapshot) {
+  std::map<ServerId, std::string> domains;
+  std::set<std::string> names;
+  for (const SnapshotEntry& entry : snapshot.entries) {
+    if (entry.server.is_removed || entry.shard.state.is_retired) continue;
+    names.insert(domains[entry.id] = entry.domain.name);
   }
-  const bool is_covered = missing_domains.size() == 1 || redundancy == Redundancy::kNone;
-  if (is_covered && reported_domains.size() > 1 && 2 * reported_domains.size() >= domains.size())
-    return {};
-  return missing_servers;
+  if (names.size() == 1) {
+    for (auto& [id, name] : domains) name = std::to_string(id);
+  }
+  return domains;
+}
+
+struct ReportSurvey {
+  std::map<ServerId, std::string> server_domains;
+  std::set<std::string> domains;
+  std::set<std::string> reported_domains;  // A server has reported a snapshot.
+  // The rest leaves the rebuilt servers out.
+  std::set<std::string> needed_domains;
+  std::set<std::string> incomplete_domains;  // A server has reported no snapshot.
+  std::set<std::string> missing_domains;     // A server has not reported at all.
+  std::vector<ServerId> missing_servers;
+};
+
+ReportSurvey SurveyReports(const MembershipSnapshot& snapshot, const ReporterMap& reporters) {
+  ReportSurvey survey{ListDomains(snapshot)};
+  for (const SnapshotEntry& entry : snapshot.entries) {
+    if (!survey.server_domains.contains(entry.id)) continue;
+    const std::string& domain = survey.server_domains.at(entry.id);
+    const bool has_snapshot = reporters.contains(entry.id) && reporters.at(entry.id).has_snapshot;
+    survey.domains.insert(domain);
+    if (has_snapshot) survey.reported_domains.insert(domain);
+    if (entry.shard.state.is_rebuilt) continue;
+    survey.needed_domains.insert(domain);
+    if (!has_snapshot) survey.incomplete_domains.insert(domain);
+    if (reporters.contains(entry.id)) continue;
+    survey.missing_domains.insert(domain);
+    survey.missing_servers.push_back(entry.id);
+  }
+  return survey;
+}
+
+// The reports of one domain never are: its disks may have been replaced, which only another
+// domain's snapshot shows. Beside two lost domains, a missing one may be the only one that has
+// saved a failover.
+bool AreReportsSufficient(const ReportSurvey& survey, Redundancy redundancy) {
+  const bool is_covered =
+      redundancy == Redundancy::kNone || (survey.missing_domains.size() == 1 &&
+                                          survey.incomplete_domains.size() < kFailoverWitnessCount);
+  const std::size_t reported_count = survey.reported_domains.size();
+  return survey.missing_servers.empty() ||
+         (is_covered && reported_count > 1 && 2 * reported_count >= survey.domains.size());
+}
+
+// Whether all snapshots may be lost that an acting owner of `shard` has waited for. It takes no
+// writes with fewer than two other domains.
+bool MayHideFailover(const ReportSurvey& survey, ServerId shard) {
+  const auto count_others = [&](const std::set<std::string>& domains) {
+    return domains.size() - domains.count(survey.server_domains.at(shard));
+  };
+  if (!survey.server_domains.contains(shard)) return false;
+  return count_others(survey.incomplete_domains) >=
+         std::clamp<std::size_t>(count_others(survey.needed_domains), 2, kFailoverWitnessCount);
 }
 
 // The disk may lack events that only the lost etcd had, and the writes of a failover that no report
@@ -127,6 +161,8 @@ void WriteEntry(Operation& operation, SnapshotEntry entry,
   write_or_delete(kShards, true, entry.shard);
   write_or_delete(kServerLeases, true, ServerProgress{.position = entry.position});
   write_or_delete(kDomains, !entry.domain.name.empty(), entry.domain);
+  write_or_delete(kAwaitedServers, !entry.shard.state.is_rebuilt && !entry.shard.state.is_retired,
+                  Marker());
   write_or_delete(kSingleDomainServers, entry.has_single_domain_file, Marker());
   const auto skipped = std::ranges::find(skipped_files, entry.id, &SkippedFiles::server);
   const bool has_skipped_files = skipped != skipped_files.end();
@@ -176,7 +212,7 @@ Task<Result<MembershipSnapshotReply>> RestoreManager::GetSnapshot() {
     snapshot_time_ = now;
     encoded_snapshot_ = EncodeValue(snapshot);
   }
-  co_return MembershipSnapshotReply{encoded_snapshot_};
+  co_return MembershipSnapshotReply{encoded_snapshot_, snapshot_revision_};
 }
 
 Task<Result<EmptyReply>> RestoreManager::CheckSnapshotsSaved(WaitForSnapshotsRequest request) {
@@ -206,7 +242,7 @@ Task<Result<EmptyReply>> RestoreManager::CheckSnapshotsSaved(WaitForSnapshotsReq
       awaits_live_server |= server->HasLiveDisk();
     }
   }
-  // The domains must include a reporter of each set that FindAwaitedServers accepts.
+  // The domains must include a reporter of each set that AreReportsSufficient accepts.
   if (!has_parity)
     std::erase_if(saved_domains, [&](DomainId id) { return pending_servers.contains(id); });
   const std::size_t domain_count = has_domains ? view->CountDomains() : view->servers.size();
@@ -270,11 +306,15 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
     SF_CO_ASSIGN_OR_RETURN(const MembershipSnapshot backup,
                            co_await ReadMembershipSnapshot(runner_.store(), views_));
     snapshot = MergeSnapshots(backup, std::move(snapshot));
-    awaited_servers = FindAwaitedServers(snapshot, reporters, views_.settings().redundancy);
-    if (!awaited_servers.empty()) co_return awaited_servers;
+    const ReportSurvey survey = SurveyReports(snapshot, reporters);
+    if (!AreReportsSufficient(survey, views_.settings().redundancy))
+      co_return survey.missing_servers;
     SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore));
     SF_CO_RETURN_IF_ERROR(co_await FindRestoredFiles(operation, snapshot));
     for (SnapshotEntry& entry : snapshot.entries) {
+      ShardState& shard = entry.shard.state;
+      if (views_.cached_view().has_failover && shard.acting_owner == kNoServer && !shard.is_rebuilt)
+        shard.has_returned |= MayHideFailover(survey, entry.id);
       // Without a reported snapshot, the repair of the replacement may have ended long ago.
       if (snapshot.revision != 0 && reporters.contains(entry.id))
         AddReplacement(entry, reporters.at(entry.id), snapshot.skipped_files);
@@ -316,24 +356,15 @@ Task<Result<EmptyReply>> CheckNotRestored(KeyValueStore& store, CheckNotRestored
                       request.revision);
 }
 
-Task<Result<EmptyReply>> ReleaseRetainedFiles(ViewCache& views, Operation& operation,
+Task<Result<EmptyReply>> ReleaseRetainedFiles(ViewCache& /*views*/, Operation& operation,
                                               const ReleaseRetainedFilesRequest& /*request*/) {
   SF_CO_ASSIGN_OR_RETURN(auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
-  if (!std::exchange(restore.value.retained_ids, {}).empty()) {
-    operation.Write(kRestoreKey, restore.value);
-    SF_CO_RETURN_IF_ERROR(co_await ForgetSkippedFiles(operation));
-    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
-    operation.Watch(kMembershipKey, view->revision);
-    const auto may_read_holes = [&](const ServerInfo& server) {
-      return MaySkipDamagedFiles(*view, server.id);
-    };
-    if (std::ranges::none_of(view->servers, may_read_holes)) co_return EmptyReply();
-    // Only the servers with a record of such a file have got its deletion. Behind the horizon, all
-    // raise their watermarks past it.
-    SF_CO_ASSIGN_OR_RETURN(const auto last_event, co_await operation.Read<Marker>(kLastEventKey));
-    operation.Write(kEventHorizonKey, Revision{last_event.revision + 1});
-    operation.Write(kLastEventKey, Marker());
-  }
+  FileIdRange& ids = restore.value.retained_ids;
+  if (ids.empty()) co_return EmptyReply();
+  ids.begin = ids.end;
+  operation.Write(kRestoreKey, restore.value);
+  operation.Write(kMembershipKey, Marker());
+  SF_CO_RETURN_IF_ERROR(co_await ForgetSkippedFiles(operation));
   co_return EmptyReply();
 }
 

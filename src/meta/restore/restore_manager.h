@@ -42,7 +42,7 @@ class RestoreManager {
 
 Task<Result<EmptyReply>> CheckNotRestored(KeyValueStore& store, CheckNotRestoredRequest request);
 
-Task<Result<EmptyReply>> ReleaseRetainedFiles(ViewCache& views, Operation& operation,
+Task<Result<EmptyReply>> ReleaseRetainedFiles(ViewCache& /*views*/, Operation& operation,
                                               const ReleaseRetainedFilesRequest& request);
 
 }  // namespace stripeflow::meta

@@ -2,7 +2,6 @@
 
 #include "protocol/placement.h"
 #include "protocol/shard_map.h"
-#include "redundancy/catch_up/lost_events.h"
 #include "redundancy/catch_up/scan_service.h"
 #include "redundancy/extents.h"
 #include "redundancy/reconciler/fragment_window.h"
@@ -85,7 +84,6 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
     : context_(context),
       marker_(marker),
       has_returned_(MayHaveHadActingOwner(context)),
-      start_time_(context.loop.Now()),
       progress_time_(context.loop.Now()),
       peer_scanned_(context.loop),
       all_scanned_(context.loop),
@@ -106,6 +104,8 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
       std::ranges::none_of(context.peers.view().servers, &ServerInfo::is_draining)) {
     unchecked_peers_.emplace(unscanned_peers_.begin(), unscanned_peers_.end());
   }
+  if (context.HasStaleDisk() && context.peers.view().restore_state != RestoreState::kNone)
+    lost_events_.emplace(context, marker);
   tasks_.Spawn(Run());
 }
 
@@ -147,11 +147,14 @@ Task<Status> CatchUp::LoadRanges(FileId file, std::vector<Extent> ranges) {
   SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot,
                          co_await directory_->FindFragments(file, std::move(ranges)));
   if (IsCaughtUp()) co_return Status();
-  if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
+  // Only the scans tell a deleted file from one that a server has dropped.
+  const int deletion_code = lost_events_ ? kRetryError : ESTALE;
+  if (snapshot.state.is_deleted) co_return MakeError(deletion_code, "file={} is deleted", file);
   ScannedFile scanned{file, std::move(snapshot.state)};
   for (StoredFragment& stored : snapshot.fragments)
     scanned.members.push_back(std::move(stored.entry));
-  co_return co_await ApplyFile(scanned, /*is_scan=*/false);
+  const Status status = co_await ApplyFile(scanned, /*is_scan=*/false);
+  co_return status.code() == ESTALE ? Status(deletion_code, status.message()) : status;
 }
 
 Task<Status> CatchUp::WaitUntilScanned(FileId file, TimePoint deadline, CatchUpScope scope) {
@@ -215,6 +218,10 @@ Task<> CatchUp::Run() {
   }
   // Events come first: one that leaves the log before this call has reached every peer.
   co_await ReplayFileEvents(context_);
+  if (lost_events_) {
+    const auto find_files = [this] { return lost_events_->FindOwnDroppedFiles(); };
+    co_await RetryUntilDone(context_, "the search for dropped files", find_files);
+  }
 
   co_await FinishScan(context_.server_id());
   // Starting after this server's id spreads the scans of a cluster that restarts all at once.
@@ -277,6 +284,13 @@ Task<> CatchUp::FinishScan(ServerId peer) {
     return marker_.MarkSharedFiles(std::move(losses));
   };
   co_await RetryUntilDone(context_, "the marking of damaged files", mark_files);
+  if (lost_events_) {
+    const auto resolve_files = [this] {
+      return lost_events_->ResolveDroppedFiles(scanned_peers_, lossy_peers_);
+    };
+    co_await RetryUntilDone(context_, "the check of dropped files", resolve_files);
+    RescanPeers(lost_events_->TakePeersToRescan());
+  }
   unscanned_peers_.erase(unscanned_peers_.find(peer));
   FinishCheck(peer);
   peer_scanned_.NotifyAll();
@@ -344,9 +358,8 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     };
     SF_CO_RETURN_IF_ERROR(
         co_await TryForEach(reply.files.size(), kConcurrentFileCount, apply_file));
-    if (is_stale && context_.peers.view().restore_state != RestoreState::kNone) {
-      SF_CO_RETURN_IF_ERROR(co_await ExchangeLostEvents(context_, peer, *cursor, reply));
-    }
+    if (lost_events_)
+      SF_CO_RETURN_IF_ERROR(co_await lost_events_->ComparePage(peer, *cursor, reply));
     cursor = reply.next;
     if (unscanned_peers_.size() > kMaxSlowPeerCount) progress_time_ = context_.loop.Now();
   }
@@ -358,6 +371,7 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
 Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
   const ClusterView& view = context_.peers.view();
   const ServerInfo& info = *view.FindServer(peer);
+  if (info.is_awaited && context_.HasStaleDisk()) return true;
   // After a restore, the server that starts later exchanges the file events in both directions.
   if (context_.settings.redundancy == Redundancy::kNone && !context_.has_lost_records)
     return info.expired_revision == 0;
@@ -394,13 +408,11 @@ bool CatchUp::HasAbsentDisk(ServerId peer) const {
   const ServerInfo* info = view.FindServer(peer);
   if (info == nullptr) return false;
   if (info->IsActing() || view.has_failover || !has_returned_) return info->HasAbsentDisk();
-  // A restore ends every lease, so the peers get one lease duration to start.
-  return info->expired_revision != 0 &&
-         context_.loop.Now() - start_time_ > context_.settings.GetLeaseDuration();
+  return info->expired_revision != 0 && !info->is_awaited;
 }
 
-void CatchUp::RescanAbsentPeers() {
-  for (const ServerId peer : std::exchange(absent_peers_, {})) {
+void CatchUp::RescanPeers(const std::set<ServerId>& peers) {
+  for (const ServerId peer : peers) {
     unscanned_peers_.insert(peer);
     tasks_.Spawn(ScanPeer(peer));
   }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/peer_messages.h"
+#include "redundancy/catch_up/lost_events.h"
 #include "redundancy/failover/shard_directory.h"
 #include "redundancy/repair/damage_marker.h"
 
@@ -66,7 +67,8 @@ class CatchUp {
   Result<bool> CheckScanNeeded(ServerId peer);
   // Like ServerInfo::HasAbsentDisk, but also without failover after a restore.
   bool HasAbsentDisk(ServerId peer) const;
-  void RescanAbsentPeers();
+  void RescanPeers(const std::set<ServerId>& peers);
+  void RescanAbsentPeers() { RescanPeers(std::exchange(absent_peers_, {})); }
   // Removes those from `lossy_peers_` that are repaired, and outside the domain of `peer`.
   Task<Status> RemoveRepairedPeers(ServerId peer, Duration timeout);
   // Returns whether to add `peer` to `lossy_peers_`. Its scan has reported lost records.
@@ -84,8 +86,8 @@ class CatchUp {
   DamageMarker& marker_;
   // The shard may have had an acting owner, so peers may have fragments that this disk never had.
   const bool has_returned_;
-  const TimePoint start_time_;
   TimePoint full_disk_expiry_ = TimePoint::min();  // In the future if the last append got ENOSPC.
+  std::optional<LostEvents> lost_events_;          // For a stale disk, if etcd was ever restored.
   LossMap lossy_peers_;
   std::set<ServerId> scanned_peers_;  // Their damage marks are stored here.
   std::set<ServerId> absent_peers_;   // Their scans were skipped.

@@ -61,6 +61,7 @@ Task<> DiskRepair::Run() {
   statistics.remaining_file_count = 0;
   recent_files_.clear();
   context_.has_lost_records = false;
+  context_.recreated_ids.clear();
   context_.is_repairing = false;
 }
 

@@ -83,6 +83,8 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
     co_return MakeError(EINVAL, "mark_count={} is not between 1 and {}", request.marks.size(),
                         kMaxFlowChunkCount);
   }
+  if (context_.existence.NeedsCheck(request.file))
+    SF_CO_RETURN_IF_ERROR(co_await context_.existence.CheckFile(request.file));
   for (const SizeMark& mark : request.marks) SF_CO_RETURN_IF_ERROR(context_.CheckMark(mark));
   // Writes to other homes would wait for the unknown watches too, so they choose another server.
   const auto is_foreign = [this](const SizeMark& mark) { return mark.home != context_.server_id; };
@@ -140,6 +142,8 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request,
     co_return MakeError(EINVAL, "location_count={} is not between 1 and {}",
                         request.locations.size(), kMaxFlowChunkCount);
   }
+  if (context_.existence.NeedsCheck(request.file))
+    SF_CO_RETURN_IF_ERROR(co_await context_.existence.CheckFile(request.file));
   while (context_.changes.RevokeLeases(request.file) > context_.loop.Now()) {
     co_await SleepUntil(context_.loop, context_.changes.GetRevokedExpiry(request.file));
   }
@@ -230,7 +234,7 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   SF_CO_ASSIGN_OR_RETURN(const FileSummary summary, co_await context_.store.GetFileSummary(file));
   const FileState& state = summary.state;
   if (state.is_deleted) co_return MakeError(ESTALE, "the file is deleted");
-  if (context_.NeedsExistenceCheck(state))
+  if (context_.NeedsExistenceCheck(file, state))
     SF_CO_RETURN_IF_ERROR(co_await context_.CheckFileExists(file, state));
   // The events up to `min_revision` are applied, so a truncate that is still absent was lost.
   if (!state.damage_marks.empty() && state.GetTruncateRevision() < request.min_revision) {
@@ -263,6 +267,7 @@ Task<Result<ReadLeaseReply>> ControlService::UpdateReadLease(ReadLeaseRequest re
   ChangeTable& changes = context_.changes;
   if (request.releases) changes.ReleaseLease(request.file, request.holder);
   bool is_granted = !request.releases && !context_.redundancy.IsScanningAfterReturn() &&
+                    !context_.existence.NeedsCheck(request.file) &&
                     changes.GrantLease(request.file, request.holder);
   // The lookup follows the grant, so a seal that it misses waits for this lease.
   if (is_granted) {
@@ -281,7 +286,7 @@ Task<Result<SeekReply>> ControlService::Seek(SeekRequest request) {
   }
   SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(request.file, request.min_revision));
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(request.file));
-  if (context_.NeedsExistenceCheck(state))
+  if (context_.NeedsExistenceCheck(request.file, state))
     SF_CO_RETURN_IF_ERROR(co_await context_.CheckFileExists(request.file, state));
   co_return co_await SeekInIndex(context_.store, request);
 }

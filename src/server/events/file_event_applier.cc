@@ -18,6 +18,7 @@ FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, const Options
     : meta_(meta),
       store_(store),
       server_id_(options.server_id),
+      lease_duration_(options.lease_duration),
       applied_revision_(options.applied_revision),
       has_missed_deletions_(options.has_missed_deletions ||
                             store.GetVariable(Variable::kLostFileIdLimit) != 0),
@@ -25,7 +26,7 @@ FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, const Options
       pass_finished_(meta.loop()) {
   if (options.max_tombstone_count) {
     tombstones_.emplace(meta, store, server_id_, *options.max_tombstone_count,
-                        options.follows_restore);
+                        options.retained_ids);
   }
 }
 
@@ -34,11 +35,12 @@ void FileEventApplier::Stop() {
   if (tombstones_) tombstones_->Stop();
 }
 
-void FileEventApplier::NotePage(const FileEventPage& page) {
+void FileEventApplier::NotePage(const FileEventPage& page, TimePoint request_time) {
   if (logged_revision_) return RequestPass();
   if (has_missed_deletions_ || page.horizon > applied_revision_) return RequestPass();
   if (page.events.empty()) applied_revision_ = std::max(applied_revision_, page.through_revision);
-  if (!page.events.empty() || page.has_more) RequestPass();
+  if (!page.events.empty() || page.has_more) return RequestPass();
+  NoteEventsApplied(request_time);
 }
 
 Task<Status> FileEventApplier::Synchronize() {
@@ -98,10 +100,12 @@ Task<Status> FileEventApplier::ApplyNewEvents() {
 // Behind the horizon, a revision counts as applied only once the later events and a comparison with
 // the namespace have made up for the dropped ones.
 Task<Status> FileEventApplier::ApplyEventsAfter(Revision revision) {
+  TimePoint request_time;
   for (bool has_more = true; has_more;) {
+    request_time = meta_.loop().Now();
     const GetFileEventsRequest request{server_id_, revision};
     SF_CO_ASSIGN_OR_RETURN(FileEventPage page,
-                           co_await meta_.Call(request, meta_.loop().Now() + kSynchronizeTimeout));
+                           co_await meta_.Call(request, request_time + kSynchronizeTimeout));
     has_more = page.has_more;
     has_missed_deletions_ |= page.horizon > revision;
     const bool has_changes = has_missed_deletions_ || !page.events.empty();
@@ -121,6 +125,7 @@ Task<Status> FileEventApplier::ApplyEventsAfter(Revision revision) {
     if (has_changes && !logged_revision_)
       AppendVariable(store_, Variable::kEventRevision, applied_revision_);
   }
+  NoteEventsApplied(request_time);
   co_return Status();
 }
 

@@ -21,7 +21,8 @@ class FileEventApplier {
     bool has_missed_deletions = false;
     // Unset for a store without a disk, which asks about each file when it loads it.
     std::optional<std::size_t> max_tombstone_count;
-    bool follows_restore = false;  // Of etcd, at any earlier time.
+    FileIdRange retained_ids;  // See ClusterView.
+    Duration lease_duration{};
   };
 
   // `on_event` runs after a truncate or deletion has committed.
@@ -31,18 +32,16 @@ class FileEventApplier {
   // The events up to this revision are visible.
   Revision applied_revision() const { return applied_revision_; }
   Revision GetDurableRevision() const { return logged_revision_.value_or(applied_revision_); }
-  // Takes a page that was requested after an earlier value of applied_revision.
-  void NotePage(const FileEventPage& page);
+  // Takes a page that was requested at `request_time`, after an earlier value of applied_revision.
+  void NotePage(const FileEventPage& page, TimePoint request_time);
+  // Whether an event from more than a lease duration ago may be unapplied.
+  bool AreEventsLate() const { return meta_.loop().Now() >= late_time_; }
+  // The store may take a file with a lower id for live, although a restored etcd lacks it.
+  FileId GetRetainedIdLimit() const { return tombstones_ ? tombstones_->retained_id_limit() : 0; }
 
   // Applies every event that was committed before the call. Concurrent calls share their requests.
   // Returns kRetryError if that takes more than a few seconds.
   Task<Status> Synchronize();
-  // Starts the work of Synchronize. `is_synchronizing` holds until that has succeeded.
-  void StartSynchronizing() {
-    required_count_ = request_count_ + 1;
-    RequestPass();
-  }
-  bool is_synchronizing() const { return served_count_ < required_count_; }
   // Synchronize, unless the events up to `revision` are already applied.
   Task<Status> WaitForRevision(Revision revision);
   // Applies `events` without advancing applied_revision, so they are applied again in their order.
@@ -51,6 +50,9 @@ class FileEventApplier {
   void Stop();
 
  private:
+  void NoteEventsApplied(TimePoint time) {
+    late_time_ = std::max(late_time_, time + lease_duration_);
+  }
   void RequestPass();
   Task<> RunPasses();
   Task<Status> ApplyNewEvents();
@@ -61,7 +63,9 @@ class FileEventApplier {
   MetaClient& meta_;
   Store& store_;
   const ServerId server_id_;
+  const Duration lease_duration_;
   Revision applied_revision_;
+  TimePoint late_time_ = TimePoint::min();
   // Set while events after it may be only in memory.
   std::optional<Revision> logged_revision_;
   std::uint64_t unlogged_count_ = 0;
@@ -71,7 +75,6 @@ class FileEventApplier {
   // A pass serves the requests that were made before it started.
   std::uint64_t request_count_ = 0;
   std::uint64_t served_count_ = 0;
-  std::uint64_t required_count_ = 0;
   Condition pass_finished_;
   TaskScope worker_;
 };

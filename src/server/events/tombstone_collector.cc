@@ -20,13 +20,14 @@ constexpr std::size_t kConcurrentFileCount = 256;
 }  // namespace
 
 TombstoneCollector::TombstoneCollector(MetaClient& meta, Store& store, ServerId server_id,
-                                       std::size_t max_tombstone_count, bool follows_restore)
+                                       std::size_t max_tombstone_count, FileIdRange retained_ids)
     : meta_(meta),
       store_(store),
       server_id_(server_id),
       max_tombstone_count_(max_tombstone_count),
       tombstone_count_(max_tombstone_count),
-      awaits_release_(follows_restore),
+      retained_id_limit_(
+          retained_ids.empty() && GetWatermark() > retained_ids.end ? 0 : retained_ids.end),
       mutex_(meta.loop(), 1) {
   tasks_.Spawn(Run());
 }
@@ -39,7 +40,7 @@ Task<> TombstoneCollector::Run() {
   while (true) {
     co_await SleepFor(meta_.loop(), AddJitter(meta_.loop(), kCheckInterval));
     Task<Status> collection =
-        awaits_release_ ? CollectIfReleased() : CollectTombstonesAboveThreshold();
+        retained_id_limit_ != 0 ? CollectIfReleased() : CollectTombstonesAboveThreshold();
     const Status status = co_await collection;
     if (!status.ok()) {
       spdlog::warn("server {}: cannot collect tombstones: {}", server_id_, status.message());
@@ -67,9 +68,8 @@ Task<Status> TombstoneCollector::CollectIfReleased() {
   if (!floor.retained_ids.empty()) co_return Status();
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   if (HasUnloggedRecords()) co_return Status();
-  const FileIdRange ids{GetWatermark(), GetNextWatermark(floor)};
-  SF_CO_RETURN_IF_ERROR(co_await RaiseWatermark(ids.end, ids));
-  awaits_release_ = false;
+  SF_CO_RETURN_IF_ERROR(co_await DeleteUnlistedFiles(floor));
+  if (floor.floor >= retained_id_limit_) retained_id_limit_ = 0;
   co_return Status();
 }
 
@@ -89,8 +89,12 @@ Task<Status> TombstoneCollector::ReconcileWithNamespace() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   is_reconciling_ = true;
   const ScopeExit end_reconciliation([this] { is_reconciling_ = false; });
-  // The watermark comes first, so that no late write adds an entry after the comparison.
   SF_CO_ASSIGN_OR_RETURN(const auto floor, co_await FetchFloor(/*must_be_current=*/true));
+  co_return co_await DeleteUnlistedFiles(floor);
+}
+
+// The watermark comes first, so that no late write adds an entry after the comparison.
+Task<Status> TombstoneCollector::DeleteUnlistedFiles(FileIdFloorReply floor) {
   const FileIdRange ids{0, std::max(floor.floor, GetWatermark())};
   SF_CO_ASSIGN_OR_RETURN(const std::vector<FileId> live_files,
                          co_await RaiseWatermark(GetNextWatermark(floor), ids));

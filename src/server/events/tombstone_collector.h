@@ -14,11 +14,13 @@ namespace stripeflow {
 // live file of this server below the new watermark an index entry. See specs/file_watermark.pml.
 class TombstoneCollector {
  public:
-  // It raises the watermark in the background once `max_tombstone_count` are above it. With
-  // `follows_restore`, it also does so once the restore retains no file ids any more.
+  // It raises the watermark in the background once `max_tombstone_count` are above it. It
+  // also does so once the `retained_ids` of a restore are released.
   TombstoneCollector(MetaClient& meta, Store& store, ServerId server_id,
-                     std::size_t max_tombstone_count, bool follows_restore);
+                     std::size_t max_tombstone_count, FileIdRange retained_ids);
 
+  // The end of those ids, or 0 once the watermark has passed them.
+  FileId retained_id_limit() const { return retained_id_limit_; }
   void NoteDeletion(FileId file);
   // Deletes the stored files that no longer exist, for a store that may have missed deletions.
   // Afterwards every file that was deleted before the call counts as deleted.
@@ -33,6 +35,7 @@ class TombstoneCollector {
   Task<> Run();
   Task<Status> CollectTombstonesAboveThreshold();
   Task<Status> CollectIfReleased();
+  Task<Status> DeleteUnlistedFiles(FileIdFloorReply floor);
   // Stops counting at `max_tombstone_count_`.
   Task<Result<std::size_t>> CountTombstones();
   Task<Result<FileIdFloorReply>> FetchFloor(bool must_be_current);
@@ -50,7 +53,7 @@ class TombstoneCollector {
   const std::size_t max_tombstone_count_;
   // At least the number of tombstones above the watermark, unless that exceeds the maximum.
   std::size_t tombstone_count_;
-  bool awaits_release_;
+  FileId retained_id_limit_;
   // In order, so that no watermark is logged before the entries of the live files below it.
   std::deque<Record> unlogged_records_;
   bool is_reconciling_ = false;

@@ -257,7 +257,7 @@ Task<Result<std::vector<LoadedChunk>>> ChunkLoader::LoadChunks(ReadWindow window
       found.snapshot = std::move(live.snapshot);
       max_extent_count = kExtentBudget;
     }
-    if (context_.NeedsExistenceCheck(found.snapshot.state)) {
+    if (context_.NeedsExistenceCheck(window.file, found.snapshot.state)) {
       SF_CO_RETURN_IF_ERROR(co_await context_.CheckFileExists(window.file, found.snapshot.state));
     }
     SF_CO_ASSIGN_OR_RETURN(

@@ -1,6 +1,11 @@
 #include "server/flows/write_service.h"
 
 namespace stripeflow {
+namespace {
+
+constexpr std::size_t kMaxExistenceCheckCount = 4096;
+
+}  // namespace
 
 WriteService::WriteService(const ServerContext& context, const FlowOptions& options,
                            std::shared_ptr<BufferPool> pool)
@@ -27,6 +32,10 @@ void WriteService::OpenFlow(const SessionPtr& session, const Frame& frame) {
   const Status status = CheckRequest(*request);
   if (!status.ok()) return session->SendError(frame.stream_id, status);
   const ServerContext& context = resources_.context;
+  if (context.existence.NeedsCheck(request->file)) {
+    existence_checks_.Spawn(RefuseFlowAfterExistenceCheck(session, frame.stream_id, request->file));
+    return;
+  }
   const TimePoint now = context.loop.Now();
   const TimePoint lease_expiry =
       request->is_parity ? now : context.changes.RevokeLeases(request->file);
@@ -38,6 +47,19 @@ void WriteService::OpenFlow(const SessionPtr& session, const Frame& frame) {
   context.redundancy.NoteForegroundRequest();
   scheduler().AdmitFlow(session,
                         std::make_shared<WriteFlow>(resources_, frame.stream_id, *request));
+}
+
+// The client's retry after Busy needs no check.
+Task<> WriteService::RefuseFlowAfterExistenceCheck(SessionPtr session, StreamId stream_id,
+                                                   FileId file) {
+  Status status;
+  if (existence_checks_.size() <= kMaxExistenceCheckCount)
+    status = co_await resources_.context.existence.CheckFile(file);
+  if (status.ok()) {
+    session->Send(stream_id, Busy{0, scheduler().GetLoadReport()});
+  } else {
+    session->SendError(stream_id, status);
+  }
 }
 
 Status WriteService::CheckRequest(const WriteRequest& request) const {

@@ -22,6 +22,7 @@ class WriteService {
 
  private:
   void OpenFlow(const SessionPtr& session, const Frame& frame);
+  Task<> RefuseFlowAfterExistenceCheck(SessionPtr session, StreamId stream_id, FileId file);
   Status CheckRequest(const WriteRequest& request) const;
   void ReceiveChunk(Session& session, const Frame& frame);
   void RevokeCredits(FlowPeer& peer);
@@ -30,6 +31,7 @@ class WriteService {
 
   WriteResources resources_;
   std::uint64_t revoked_credit_count_ = 0;
+  TaskScope existence_checks_;
 };
 
 }  // namespace stripeflow

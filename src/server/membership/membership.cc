@@ -89,7 +89,7 @@ Task<Status> Membership::SendHeartbeat(bool is_recovered) {
     is_heartbeat_overdue_ = true;
     became_overdue_.NotifyAll();
   });
-  events_.NotePage(reply.events);
+  events_.NotePage(reply.events, send_time);
   co_return Status();
 }
 

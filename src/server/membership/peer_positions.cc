@@ -21,18 +21,24 @@ constexpr std::size_t kMaxAnnouncedServerCount = kMaxPositionPeerCount + 1;
 // Returns an empty reply if the cluster has given up the disk of `peer`.
 Task<Result<PeerPositionReply>> QueryPeer(MetaClient& meta, Network& network,
                                           const ServerOptions& options, ServerId peer,
-                                          std::uint64_t disk_id) {
+                                          std::uint64_t disk_id, bool asks_all_servers) {
   const TimePoint deadline = meta.loop().Now() + kCallTimeout;
   // A peer that restarts may register another address.
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta.GetView(kHeartbeatInterval, deadline));
   const ServerInfo* info = view->FindServer(peer);
   if (info == nullptr || info->shard.is_rebuilt) co_return PeerPositionReply();
+  if (asks_all_servers && info->is_draining && !info->is_awaited && !info->is_live)
+    co_return PeerPositionReply();
   // With a server id, the channel would refuse a peer that is starting too.
   Channel channel(meta.loop(), network, {.secret = options.cluster_key}, info->address);
   SF_CO_ASSIGN_OR_RETURN(const auto identity, co_await channel.WaitUntilConnected(deadline));
   if (identity.server_id != peer) co_return MakeError(ENOTCONN, "the peer is not server={}", peer);
   const PeerPositionRequest request{disk_id};
-  co_return co_await channel.Call(request, deadline);
+  SF_CO_ASSIGN_OR_RETURN(const PeerPositionReply reply, co_await channel.Call(request, deadline));
+  // An empty directory may be a mount point without its disk.
+  if (asks_all_servers && reply.disk_incarnation == 0)
+    co_return MakeError(ENOTCONN, "the disk of server={} has not registered", peer);
+  co_return reply;
 }
 
 // One attempt through a random live server. It reaches only a `peer` that is serving.
@@ -57,6 +63,18 @@ Task<Result<PeerPositionReply>> QueryPeerThroughRelay(MetaClient& meta, Network&
   SF_CO_ASSIGN_OR_RETURN(const RelayReply reply, co_await channel.Call(request, deadline));
   if (reply.error) co_return Status(ENOTCONN, reply.error->message);
   co_return Decode<PeerPositionReply>(reply.body);
+}
+
+Task<Result<PositionPeers>> ListPeers(MetaClient& meta, ServerId self, bool asks_all_servers) {
+  const TimePoint deadline = meta.loop().Now() + kCallTimeout;
+  const GetPositionPeersRequest request{self};
+  if (!asks_all_servers) co_return co_await meta.Call(request, deadline);
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta.GetView(0s, deadline));
+  PositionPeers record;
+  for (const ServerInfo& server : view->servers) {
+    if (server.id != self) record.peers.push_back({server.id});
+  }
+  co_return record;
 }
 
 }  // namespace
@@ -94,13 +112,13 @@ Task<Status> PeerPositionTable::SaveEntries() {
 }
 
 Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
-                                     const ServerOptions& options, std::uint64_t disk_id) {
+                                     const ServerOptions& options, std::uint64_t disk_id,
+                                     bool asks_all_servers) {
   EventLoop& loop = meta.loop();
-  const GetPositionPeersRequest request{options.server_id};
-  Result<PositionPeers> record = co_await meta.Call(request, loop.Now() + kCallTimeout);
+  Result<PositionPeers> record = co_await ListPeers(meta, options.server_id, asks_all_servers);
   while (!record.ok()) {
     co_await SleepFor(loop, kRetryDelay);
-    record = co_await meta.Call(request, loop.Now() + kCallTimeout);
+    record = co_await ListPeers(meta, options.server_id, asks_all_servers);
   }
   TimePoint deadline = options.accepts_data_loss ? loop.Now() + kCallTimeout : TimePoint::max();
   LogPosition position = 0;
@@ -113,14 +131,15 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
     const Result<PeerPositionReply> reply = co_await query;
     if (!reply.ok() || pending_peers.erase(peer.server) == 0) co_return;
     position = std::max(position, reply->position);
-    if (reply->disk_id == peer.disk_id &&
+    if (!asks_all_servers && reply->disk_id == peer.disk_id &&
         ++answer_count > GetSkippablePeerCount(record->peers.size()))
       deadline = std::min(deadline, loop.Now() + kLateAnswerTimeout);
     answered.NotifyAll();
   };
   const auto query_directly = [&](PositionPeer peer) -> Task<> {
     while (pending_peers.contains(peer.server)) {
-      co_await await_answer(peer, QueryPeer(meta, network, options, peer.server, disk_id));
+      co_await await_answer(
+          peer, QueryPeer(meta, network, options, peer.server, disk_id, asks_all_servers));
       co_await SleepFor(loop, kRetryDelay);
     }
   };
@@ -143,9 +162,9 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
        !pending_peers.empty() && loop.Now() < deadline;) {
     if (loop.Now() >= log_time) {
       spdlog::warn(
-          "server {}: waiting for any of servers=[{}] to confirm that this disk is current. If "
+          "server {}: waiting for {} of servers=[{}] to confirm that this disk is current. If "
           "their disks are lost, start it with \"stripeflow server replace --accept-data-loss\"",
-          options.server_id, fmt::join(pending_peers, ","));
+          options.server_id, asks_all_servers ? "all" : "any", fmt::join(pending_peers, ","));
       log_time = loop.Now() + 2 * kCallTimeout;
     }
     co_await answered.WaitUntil(std::min(deadline, log_time));

@@ -33,9 +33,11 @@ class PeerPositionTable {
 };
 
 // Returns the highest position of the disk that its PositionPeers report. It waits until enough of
-// their disks have answered or all are lost, unless `options` accept a loss of data.
+// their disks have answered or all are lost, unless `options` accept a loss of data. With
+// `asks_all_servers`, it needs the answer of every server but those that are drained and down.
 Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
-                                     const ServerOptions& options, std::uint64_t disk_id);
+                                     const ServerOptions& options, std::uint64_t disk_id,
+                                     bool asks_all_servers);
 
 // In a cluster of a few servers, has the live ones fetch a view that includes this new server.
 Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,

@@ -49,11 +49,21 @@ PositionPublisher::PositionPublisher(MetaClient& meta, Network& network, Store& 
       confirmed_position_(flushed_position_),
       changed_(loop_),
       channels_(loop_, network, {.secret = options.cluster_key}, 2 * kMaxPositionPeerCount) {
+  if (membership.view().settings.redundancy == Redundancy::kNone) {
+    replicator_.emplace(loop_, network, store, membership, options,
+                        [this] { store_.AllowCommits(GetCommitPosition()); });
+  }
   store_.SetFlushHandler([this](LogPosition position) {
+    if (replicator_) replicator_->NoteFlush(position);
     flushed_position_ = position;
     changed_.NotifyAll();
   });
   tasks_.Spawn(PublishInEtcd());
+}
+
+void PositionPublisher::NoteViewChange() {
+  if (replicator_) replicator_->NoteViewChange();
+  changed_.NotifyAll();
 }
 
 Task<> PositionPublisher::PublishInEtcd() {
@@ -139,7 +149,12 @@ Task<> PositionPublisher::SendToPeer(PositionPeer peer, LogPosition position) {
 
 void PositionPublisher::ConfirmPosition(LogPosition position) {
   confirmed_position_ = std::max(confirmed_position_, position);
-  store_.AllowCommits(confirmed_position_);
+  store_.AllowCommits(GetCommitPosition());
+}
+
+LogPosition PositionPublisher::GetCommitPosition() const {
+  return replicator_ ? std::min(confirmed_position_, replicator_->replicated_position())
+                     : confirmed_position_;
 }
 
 }  // namespace stripeflow

@@ -120,8 +120,14 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
                          co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
   // Only after the registration is the previous incarnation certain to send no further position.
   LogPosition peer_position = 0;
-  if (reply.disk_state == DiskState::kUnclean && !request.is_returning) {
-    peer_position = co_await QueryPeerPositions(meta, network, options, identity.disk_id);
+  // Until the repair that a restore of etcd orders has ended, any server may have the last
+  // position.
+  const bool follows_restore = view.settings.redundancy == Redundancy::kNone && reply.repair &&
+                               reply.disk_state != DiskState::kStale &&
+                               reply.view.restore_state != RestoreState::kNone;
+  if ((follows_restore || reply.disk_state == DiskState::kUnclean) && !request.is_returning) {
+    peer_position =
+        co_await QueryPeerPositions(meta, network, options, identity.disk_id, follows_restore);
   }
   while (peer_position > request.position && reply.disk_state != DiskState::kStale) {
     const PublishPositionRequest publication{options.server_id, reply.incarnation, peer_position};

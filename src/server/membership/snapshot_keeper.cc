@@ -46,7 +46,7 @@ void SnapshotKeeper::NoteView(const ClusterView& view) {
 }
 
 Task<> SnapshotKeeper::WaitUntilSaved(Revision revision) {
-  co_await SaveSnapshot();
+  std::ignore = co_await SaveSnapshot();  // The copies of the peers are sufficient.
   const WaitForSnapshotsRequest request{revision, options_.server_id};
   while (true) {
     const auto reply = co_await meta_.Call(request, meta_.loop().Now() + kCallTimeout);
@@ -61,25 +61,39 @@ Task<> SnapshotKeeper::SaveChanges() {
   EventLoop& loop = meta_.loop();
   while (true) {
     has_changed_ = false;
-    co_await SaveSnapshot();
+    const Status status = co_await SaveSnapshot();
+    if (!status.ok()) {
+      co_await SleepFor(loop, kRetryDelay);
+      continue;
+    }
     const Duration interval = kMinClusterSaveInterval * static_cast<int>(server_count_);
     co_await SleepFor(loop, AddJitter(loop, interval));
     if (!has_changed_) co_await changed_.WaitUntil(loop.Now() + AddJitter(loop, kRefreshInterval));
   }
 }
 
-Task<> SnapshotKeeper::SaveSnapshot() {
+Task<Result<EmptyReply>> SnapshotKeeper::SaveRevision(Revision revision) {
+  if (file_revision_ < revision) SF_CO_RETURN_IF_ERROR(co_await SaveSnapshot(revision));
+  co_return EmptyReply();
+}
+
+Task<Status> SnapshotKeeper::SaveSnapshot(Revision sufficient_revision) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (file_revision_ >= sufficient_revision) co_return Status();
   const Revision revision = view_revision_;
   const GetMembershipSnapshotRequest request;
   while (true) {
     auto reply = co_await meta_.Call(request, meta_.loop().Now() + kCallTimeout);
-    if (reply.ok()) {
-      const Status status = co_await options_.snapshot_file->Save(std::move(reply->snapshot));
-      if (!status.ok()) spdlog::warn("cannot save the membership: {}", status.message());
+    if (reply.status().code() == ETIMEDOUT) continue;
+    SF_CO_RETURN_IF_ERROR(reply);
+    const Status status = co_await options_.snapshot_file->Save(std::move(reply->snapshot));
+    if (status.ok()) {
       saved_revision_ = revision;
+      file_revision_ = reply->revision;
+    } else {
+      spdlog::warn("cannot save the membership: {}", status.message());
     }
-    if (reply.status().code() != ETIMEDOUT) co_return;
+    co_return status;
   }
 }
 

@@ -170,7 +170,18 @@ Status IndexUpdater::ApplyEntry(const LogEntry& entry, const DataAddress& addres
   const auto apply = [&]<typename T>(const T& record) -> Status {
     if constexpr (FileRecord<T>) {
       SF_ASSIGN_OR_RETURN(CachedFile* const file, LoadFile(record.file));
-      const bool has_entry = file->entry.position != 0;
+      bool has_entry = file->entry.position != 0;
+      if (std::is_same_v<T, RecreateFile> && record.file < watermark_) {
+        SF_ASSIGN_OR_RETURN(const auto purge,
+                            Load<std::string>(MakeKey(KeySpace::kPurge, record.file)));
+        if (purge) {
+          outcome = MakeError(EAGAIN, "the records of file={} are being removed", record.file);
+          return {};
+        }
+        // The cache outlasts the tombstone.
+        if (file->entry.state.is_deleted) file->entry = {};
+        has_entry = true;
+      }
       if (file->entry.state.is_deleted || (!has_entry && record.file < watermark_)) {
         outcome = MakeError(ESTALE, "file={} is deleted", record.file);
         return {};
@@ -260,6 +271,11 @@ Status IndexUpdater::ApplyRecord(const UpdateFile& record, const DataAddress& /*
     first_purge_file_ = std::min(record.file, first_purge_file_.value_or(record.file));
   }
   return {};
+}
+
+Status IndexUpdater::ApplyRecord(const RecreateFile& record, const DataAddress& address,
+                                 CachedFile& file) {
+  return ApplyRecord(UpdateFile{record.file, record.update}, address, file);
 }
 
 Status IndexUpdater::ApplyRecord(const FreeFragment& record, const DataAddress& /*address*/,

@@ -62,6 +62,7 @@ class IndexUpdater {
   Status ApplyRecord(const PutFragment& record, const DataAddress& address, CachedFile& file);
   Status ApplyRecord(const PutGroup& record, const DataAddress& address, CachedFile& file);
   Status ApplyRecord(const UpdateFile& record, const DataAddress& address, CachedFile& file);
+  Status ApplyRecord(const RecreateFile& record, const DataAddress& address, CachedFile& file);
   Status ApplyRecord(const FreeFragment& record, const DataAddress& address, CachedFile& file);
   Status ApplyRecord(const FreeGroup& record, const DataAddress& address, CachedFile& file);
   void RemoveFragment(FileId file, const StoredFragment& stored);

@@ -1,0 +1,55 @@
+#include "server/membership/failover_witnesses.h"
+
+#include <set>
+
+#include "protocol/meta_restore_messages.h"
+#include "redundancy/peers/peer_table.h"
+
+namespace stripeflow {
+namespace {
+
+// More than are needed, so that a slow disk does not delay the failover.
+constexpr std::size_t kConcurrentCallCount = 2 * kFailoverWitnessCount;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+Task<> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Membership& membership,
+                           const ServerOptions& options) {
+  const ClusterView& view = membership.view();
+  const SaveSnapshotRequest request{view.revision};
+  PeerTable peers(loop, network, options.cluster_key, view);
+  std::set<DomainId> saved_domains;
+  std::set<DomainId> called_domains;
+  Condition saved(loop);
+  const auto call_peer = [&](ServerId peer, DomainId domain) -> Task<> {
+    const Result<EmptyReply> reply = co_await peers.Call(peer, request, kIndexCallTimeout);
+    called_domains.erase(domain);
+    if (!reply.ok()) co_return;
+    saved_domains.insert(domain);
+    saved.NotifyAll();
+  };
+  TaskScope calls;
+  while (true) {
+    if (peers.view().revision != view.revision) peers.Update(view);
+    // If all servers have the same name, each disk is a domain.
+    const bool has_domains = view.CountDomains() > 1;
+    const auto get_domain = [&](ServerId id) { return has_domains ? view.GetDomain(id) : id; };
+    std::set<DomainId> domains;
+    const std::size_t first_index = loop.GenerateRandom() % view.servers.size();
+    for (std::size_t step = 0; step < view.servers.size(); ++step) {
+      const ServerInfo& peer = view.servers[(first_index + step) % view.servers.size()];
+      const DomainId domain = get_domain(peer.id);
+      if (peer.shard.is_rebuilt || domain == get_domain(options.server_id)) continue;
+      domains.insert(domain);
+      if (peer.HasLiveDisk() && !saved_domains.contains(domain) &&
+          called_domains.size() < kConcurrentCallCount && called_domains.insert(domain).second) {
+        calls.Spawn(call_peer(peer.id, domain));
+      }
+    }
+    if (saved_domains.size() >= std::min(kFailoverWitnessCount, domains.size())) co_return;
+    co_await saved.WaitUntil(loop.Now() + kRetryDelay);
+  }
+}
+
+}  // namespace stripeflow

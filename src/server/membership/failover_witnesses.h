@@ -1,0 +1,12 @@
+#pragma once
+
+#include "server/membership/membership.h"
+
+namespace stripeflow {
+
+// For an acting owner: has the servers of kFailoverWitnessCount other domains save its
+// registration. A restore of etcd then knows that the shard's disk lacks writes.
+Task<> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Membership& membership,
+                           const ServerOptions& options);
+
+}  // namespace stripeflow
