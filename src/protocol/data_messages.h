@@ -224,13 +224,16 @@ struct TruncateVersionRequest {
   SF_FIELDS(file, write_hold_ms)
 };
 
+// One for each home, and a second one for the home of a write's last byte.
+inline constexpr std::size_t kMaxMarkCount = kMaxServerSetSize + 1;
+
 // Logs size marks. With parity they go to servers in two domains, and `dependencies`
 // names both, so that neither copy is acknowledged after the other's disk was replaced.
 struct MarkRequest {
   static constexpr MessageType kType = 26;
   using Reply = WriteAck;
   FileId file = 0;
-  std::vector<SizeMark> marks;  // From 1 to kMaxFlowChunkCount.
+  std::vector<SizeMark> marks;  // From 1 to kMaxMarkCount.
   std::vector<Dependency> dependencies;
   Revision domain_revision = 0;    // See Placement::revision. Only with `dependencies`.
   std::int64_t write_time_ns = 0;  // By the writer's clock. Logged with the marks, unless 0.

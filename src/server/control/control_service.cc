@@ -79,15 +79,20 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
 
 Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint64_t session_id) {
   if (context_.is_acting) co_return MakeNoDiskError(context_.server_id);
-  if (request.marks.empty() || request.marks.size() > kMaxFlowChunkCount) {
+  if (request.marks.empty() || request.marks.size() > kMaxMarkCount) {
     co_return MakeError(EINVAL, "mark_count={} is not between 1 and {}", request.marks.size(),
-                        kMaxFlowChunkCount);
+                        kMaxMarkCount);
   }
   if (context_.existence.NeedsCheck(request.file))
     SF_CO_RETURN_IF_ERROR(co_await context_.existence.CheckFile(request.file));
   for (const SizeMark& mark : request.marks) SF_CO_RETURN_IF_ERROR(context_.CheckMark(mark));
   // Writes to other homes would wait for the unknown watches too, so they choose another server.
-  const auto is_foreign = [this](const SizeMark& mark) { return mark.home != context_.server_id; };
+  // All marks of one write have the same end.
+  const auto is_foreign = [&](const SizeMark& mark) {
+    return std::ranges::none_of(request.marks, [&](const SizeMark& other) {
+      return other.home == context_.server_id && other.end == mark.end;
+    });
+  };
   if (context_.size_watches.HasUnknownWatches() && !request.dependencies.empty() &&
       std::ranges::any_of(request.marks, is_foreign)) {
     co_return MakeError(kNoDiskError,
