@@ -156,8 +156,8 @@ TEST_P(SampleTest, AStoreWithCleanedSegmentsOpensWholeAndAcceptsWrites) {
   VerifyStoreAfterCleaning();
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, SampleTest, testing::Values(1, 2, 3, 4));
-INSTANTIATE_TEST_SUITE_P(Format, CrashedSampleTest, testing::Values(1, 2, 3, 4));
+INSTANTIATE_TEST_SUITE_P(Format, SampleTest, testing::Values(1, 2, 3, 4, 5));
+INSTANTIATE_TEST_SUITE_P(Format, CrashedSampleTest, testing::Values(1, 2, 3, 4, 5));
 
 }  // namespace
 }  // namespace stripeflow::store_test
