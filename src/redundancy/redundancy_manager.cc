@@ -67,7 +67,8 @@ struct RedundancyManager::Components {
   DelegatedCopies copies{context, catch_up};
   ChangeTracker tracker{context, catch_up, recovery, copies, pass_service.regrouped_fragments()};
   MirrorService mirror_service{context, pass_service, tracker};
-  ReadProtector read_protector{context, unconfirmed, pass_service.regrouped_fragments()};
+  ReadProtector read_protector{context, unconfirmed, pass_service.regrouped_fragments(),
+                               fragment_revoker};
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   DamageLister damage_lister{context, catch_up, recovery};

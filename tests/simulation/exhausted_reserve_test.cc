@@ -66,6 +66,21 @@ TEST(ExhaustedReserveTest, OverwrittenDataWithoutGroupsIsFreed) {
   EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
 }
 
+TEST(ExhaustedReserveTest, FailedWriteWithoutRoomForAMirrorKeepsTheOldBytes) {
+  constexpr Extent kFirstUnit = {0, kStripeSize};
+  ExhaustedReserveScenario scenario({.server_count = 2});
+  TrackedFile& filler = scenario.CreateFile("/filler");
+  scenario.Write(filler, {0, 2 * kStripeSize});
+  TrackedFile& file = scenario.CreateFile();
+  SF_EXPECT_OK(scenario.Run(scenario.client().Extend(file, 2 * kStripeSize, kLongTimeout)));
+  ServerNode& holder = scenario.GetHome(file, kStripeSize);
+  scenario.FillWithCopies(holder, filler,
+                          [](Fragment& fragment) { fragment.extents[0].offset += kStripeSize; });
+  ASSERT_EQ(scenario.Run(scenario.client().Write(file, {kFirstUnit}, 10s)).code(), ENOSPC);
+  const bool has_old_bytes = scenario.Read(file, kFirstUnit) == ByteVector(kStripeSize);
+  EXPECT_TRUE(has_old_bytes);
+}
+
 // Each write has the last unit of one row and the first of the next, so with small pages the
 // members of its group are in different windows.
 TEST(ExhaustedReserveTest, HomeWithoutRoomForItsHandedOffDataFreesWhatThatHides) {

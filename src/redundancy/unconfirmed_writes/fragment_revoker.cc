@@ -41,7 +41,7 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
   }
   const Record revocation = FreeFragment{file, key};
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, revocation));
-  spdlog::warn("removed the unreadable data of a failed write to file={} at local_offset={}", file,
+  spdlog::warn("removed the unprotected data of a failed write to file={} at local_offset={}", file,
                key.offset);
   co_return true;
 }

@@ -5,7 +5,7 @@
 
 namespace stripeflow {
 
-// Frees an unconfirmed fragment that is unreadable and has never been in a group. Its write was
+// Frees an unconfirmed fragment that has never been in a group. Its write was
 // never acknowledged and no read has returned it (I24), so its bytes keep their old value.
 class FragmentRevoker {
  public:
@@ -13,7 +13,7 @@ class FragmentRevoker {
                   const WriterFence& writer_fence)
       : context_(context), unconfirmed_(unconfirmed), writer_fence_(writer_fence) {}
 
-  // `entry` is unreadable. Returns false if it may have been in a group, so that its data is lost.
+  // `entry` is unreadable, or cannot get parity. Returns false if it may have been in a group.
   // After an error, a later call may succeed.
   Task<Result<bool>> TryRevoke(FileId file, const Layout& layout, const FragmentEntry& entry);
 

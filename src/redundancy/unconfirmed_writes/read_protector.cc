@@ -54,9 +54,11 @@ Task<Status> ReadProtector::FindOrCreateGroup(FileId file, FragmentEntry entry) 
   // The store decides when the reads of a deleted file fail.
   if (layout.status().code() == ESTALE) co_return Status();
   if (!layout.ok()) co_return Status(kRetryError, layout.status().message());
-  // Reads continue where no group can be stored: without a disk or without space in another domain.
   const std::vector<ServerId> holders = ListMirrorHolders(**layout, entry);
-  if (holders.empty()) co_return Status();
+  if (holders.empty()) {
+    exposed_version_ = std::max(exposed_version_, entry.fragment.version);
+    co_return Status();
+  }
   const TimePoint mirror_time = context_.loop.Now() + kHedgeDelay;
   RunningTask<Status> search(context_.loop, FindGroup(file, **layout, entry.fragment));
   co_await search.WaitUntil(mirror_time);
@@ -65,8 +67,24 @@ Task<Status> ReadProtector::FindOrCreateGroup(FileId file, FragmentEntry entry) 
   }
   if (!unconfirmed_.Contains(file, entry)) co_return Status();
   const Status status = co_await CreateMirror(file, entry, holders);
-  if (status.code() == ENOSPC) co_return Status();
+  if (status.code() == ENOSPC) co_return co_await RevokeOrExpose(file, **layout, entry);
   co_return status.code() == ENOENT ? Status(kRetryError, status.message()) : status;
+}
+
+Task<Status> ReadProtector::RevokeOrExpose(FileId file, const Layout& layout,
+                                           const FragmentEntry& entry) {
+  const Version version = entry.fragment.version;
+  if (version > exposed_version_ && !context_.peers.view().HasAbsentDisk(layout)) {
+    const Result<bool> is_revoked = co_await revoker_.TryRevoke(file, layout, entry);
+    if (!is_revoked.ok() || *is_revoked) {
+      co_return MakeError(
+          kRetryError,
+          "no disk has room for the parity of the unacknowledged write at local_offset={}",
+          entry.fragment.GetKey().offset);
+    }
+  }
+  exposed_version_ = std::max(exposed_version_, version);
+  co_return Status();
 }
 
 Task<Status> ReadProtector::FindGroup(FileId file, const Layout& layout, const Fragment& fragment) {

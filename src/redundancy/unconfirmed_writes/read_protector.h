@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "redundancy/unconfirmed_writes/fragment_revoker.h"
 #include "redundancy/unconfirmed_writes/regrouped_fragments.h"
 #include "redundancy/unconfirmed_writes/unconfirmed_fragments.h"
 
@@ -9,11 +10,12 @@ namespace stripeflow {
 
 // Makes sure that an unconfirmed fragment is in a group before a read returns its bytes (I24). It
 // looks for the writer's group, and otherwise has any server of another domain store a mirror.
+// If none has room, it revokes a fragment that cannot have been acknowledged.
 class ReadProtector {
  public:
   ReadProtector(RedundancyContext& context, UnconfirmedFragments& unconfirmed,
-                RegroupedFragments& regrouped)
-      : context_(context), unconfirmed_(unconfirmed), regrouped_(regrouped) {}
+                RegroupedFragments& regrouped, FragmentRevoker& revoker)
+      : context_(context), unconfirmed_(unconfirmed), regrouped_(regrouped), revoker_(revoker) {}
 
   // See RedundancyManager::ProtectFragment.
   Task<Status> ProtectFragment(FileId file, FragmentEntry entry, TimePoint deadline);
@@ -34,10 +36,15 @@ class ReadProtector {
   // ENOSPC if all `holders` are full.
   Task<Status> CreateMirror(FileId file, const FragmentEntry& entry,
                             const std::vector<ServerId>& holders);
+  // Returns kRetryError once `entry` is revoked, and succeeds if its write may be acknowledged.
+  Task<Status> RevokeOrExpose(FileId file, const Layout& layout, const FragmentEntry& entry);
 
   RedundancyContext& context_;
   UnconfirmedFragments& unconfirmed_;
   RegroupedFragments& regrouped_;
+  FragmentRevoker& revoker_;
+  // Reads may have returned fragments up to this version without a group.
+  Version exposed_version_ = context_.GetFirstVersion();
   std::map<FileFragmentKey, std::weak_ptr<Attempt>> attempts_;
 };
 
