@@ -7,7 +7,7 @@
 **Cause:** The reply to `fallocate` waited to drop that page, which the read had locked. The read waited for a lower size of the inode, which the kernel does not store during `fallocate`.
 
 **Fix:** `fallocate` drops no page of its own, since it changes no byte.
-A second such test showed the same cycle for an extension, through the page fault of a mapping. That fault now proceeds, as during a truncate.
+A second such test showed the same cycle for an extension, through the page fault of a mapping. A fault now [never waits for `sendfile`](sendfile-misses-store.md).
 
 **Cost:** None.
 

@@ -12,10 +12,8 @@
 
 **Cause:** A write-back [left out the bytes that equal their copies](write-back-of-unchanged-bytes.md), so those kept versions below that of the failed call.
 
-**Partial fix:** A server revokes a file's unused credits at a new `WatchPages`, so data that arrives after a new mapping changes nothing.
-
-**Still open** for a late truncate, a returning server, and a mapping from before the failed write. The kernel marks only whole pages as dirty,
-so the mount cannot tell a store of an equal byte from a byte that another host may write.
+**Fix:** The mount [fences the homes](../fences-for-mapped-stores.md) before each read of writable pages and after each write-back.
+Release 0.4.0 only revoked unused credits at a new `WatchPages`, which missed a late truncate, a returning server and an older mapping.
 
 **Failed attempt:** Each write-back first tried to write its pages whole, ordered like an append, as those with many small changes do.
 That passed all three cases, except for the returning server in some runs on an overloaded host. It was undone after two independent model-run tests of the mount:
@@ -27,6 +25,4 @@ That passed all three cases, except for the returning server in some runs on an 
 | [`msync` was up to 90 times slower](rewrites-of-pages-delay-msync.md) | Bounded, by giving up on most small ranges |
 | Another mount's append waited 0.5 s for the lock | No fix |
 
-**Cost:** A write may send chunks again when another host maps its file.
-
-**Test:** `SizeWatchTest.LateDataDoesNotReplaceTheBytesOfANewMapping`. `LateDataDoesNotReplaceTheBytesOfAnEarlierMapping` and `MappedFileTest.StoresOfEqualBytesAreWritten` expect the failure.
+**Test:** `SizeWatchTest.LateDataDoesNotReplaceTheBytesOfAnEarlierMapping`, `ChangeFenceTest.NoFailedTruncateTakesEffectAfterIt` and `MappedFileTest.StoresOfEqualBytesAreWrittenWhileADiskIsAbsent`.

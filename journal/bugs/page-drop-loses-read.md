@@ -5,13 +5,15 @@ The read and `msync` succeeded, and the file had zeros.
 
 **Cause.** The kernel pins the destination of a direct read before it sends the request, and `invalidate_inode_pages2_range` removes pinned pages too.
 
-**Fix.** The mount cannot know of a pin in time, so it repairs the result. If pages were dropped or written back since the thread's previous read,
+**Fix.** The mount [updates pages in place](../pages-updated-in-place.md). It must still drop them while a server is silent, and then repairs the result. If pages were dropped since the thread's previous read,
 it looks the destination up in `/proc`, and stores the part that is in a shared mapping through `/proc/PID/mem` before it replies.
 
 For libaio, the destination is in a control block of the running `io_submit`. The entry of an io_uring request is unknown, so the mount answers `EAGAIN` if any entry reads into a mapping and a file that the process
 maps has lost pages, and the kernel pins again. Drops of those files wait for the repetition, for at most 250 ms.
 
-**Still open** for a mount without ptrace access, for direct reads of another file system, for io_uring reads of [another mount](read-from-other-mount-into-mapping.md), and for the [kernel's own drops](read-into-mapping.md).
+Without ptrace access, a read in progress fails with `EIO`. One that arrives later may have pinned its pages before the drop, so the mapped file's next `msync` fails.
+
+**Limit.** A direct read of another file system reaches no mount. It also loses its bytes on NFS, whose `nfs_invalidate_mapping` calls `invalidate_inode_pages2` after every change by another host.
 
 | Option | Why it was not built |
 |---|---|
@@ -20,7 +22,7 @@ maps has lost pages, and the kernel pins again. Drops of those files wait for th
 | Delay drops while reads run | The pin precedes the request, and a silent server would keep old pages visible. |
 | Keep a reference to each dropped page, and write back its later changes | Nothing tells the mount when the last pin has ended. |
 
-**Cost.** While a host's writable mappings are being written back or dropped, each of its reads opens two files in `/proc`. Not measured. No signal ends the store.
+**Cost.** The first read of each thread after a drop opens two files in `/proc`. Not measured. No signal ends the store.
 
-**Test.** `PausedServerMappingTest.AReadIntoAMappingSurvivesTheLossOfItsPages`. `ReadIntoMappingTest` covers each interface. `UntracedMappingTest.AReadSurvivesTheLossOfItsPages` expects the failure.
+**Test.** `PausedServerMappingTest.AReadIntoAMappingSurvivesTheLossOfItsPages`. `ReadIntoMappingTest` covers each interface. `UntracedMappingTest.AReadFailsAfterTheLossOfItsPages` covers the error.
 `linked_read_beside_read_into_mapping_fails.py` expects the `EAGAIN` that reaches the program if the read is linked to an operation of a worker thread.

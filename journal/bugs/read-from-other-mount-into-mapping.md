@@ -14,11 +14,11 @@ While such a lock exists, the other mounts look for mappings of that device in e
 | Share the count of drops, and inspect only the reads that overlap one | A drop must then wait for the replies in progress, and so for a paused mount. |
 | Register only the processes that opened the file | A child inherits the mapping without a request. |
 
-**Still open** for io_uring, whose repair is a repetition that needs the time of the drop, and for mounts with different `/dev/fuse` nodes.
-A direct read of another file system reaches no mount, and `folio_unmap_invalidate` ignores its reference to the page.
+The repair for io_uring is a repetition that needs the time of the drop. So a mount that drops pages with stores takes a second lock until the file is closed, and
+such reads of the processes that map its files fail with `EIO`. A mount with another `/dev/fuse` node is in the position of [any other file system](page-drop-loses-read.md).
 
 **Cost:** One `fcntl` for each read request. While another mount of the host holds the lock, the median sequential read of 4 KiB took 681 to 728 µs instead of 13 µs
 (three alternating runs, with two to three runnable threads for each CPU).
 
-**Test:** `ReadIntoMappingTest.AReadFromAnotherMountSurvivesTheLossOfItsPages`, which expects the failure for io_uring.
+**Test:** `ReadIntoMappingTest.AReadFromAnotherMountSurvivesTheLossOfItsPagesOrFails`.
 `tests/known_issues/equal_libaio_reads_into_other_mount_fail.py` expects the `EIO` of two equal reads in one `io_submit`, which an independent model-run test of the mount found.

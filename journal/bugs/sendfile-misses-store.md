@@ -4,8 +4,6 @@
 
 **Cause.** A page fault and a `sendfile` each wait until the other inode has dropped the page. If both did, the fault went ahead, and its page could stay mapped beside the other.
 
-**Fix.** Such a fault starts a discard of its own page, for which the `sendfile` waits too. It goes ahead only after a delay that doubles each time, so faults cannot starve the other read.
+**Fix.** `sendfile` no longer drops mapped pages, since [a read may have pinned them](../pages-updated-in-place.md). It fails with `EINVAL` for those, so a fault never has to wait for it.
 
-**Cost.** From 1 to 100 ms for each such collision.
-
-**Test.** `MappedFileTest.SendfileSeesEachStoreDuringAnotherSendfile`.
+**Test.** `MappedFileTest.SendfileMissesNoStoreDuringAnotherSendfile`.

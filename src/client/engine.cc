@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/scope_exit.h"
 #include "client/cache/read_ahead.h"
 #include "client/connections/server_request.h"
 #include "client/file_queries.h"
@@ -9,6 +10,7 @@
 #include "client/size/file_size.h"
 #include "client/size/size_watcher.h"
 #include "client/write/append_call.h"
+#include "client/write/change_fence.h"
 #include "client/write/mode_change.h"
 #include "client/write/write_call.h"
 #include "protocol/buffered_write_messages.h"
@@ -48,6 +50,13 @@ Task<T> RunAndWaitForWatchers(Call& call, Task<T> change) {
   co_return result;
 }
 
+Extent GetSpan(const std::vector<WriteExtent>& extents) {
+  Extent span;
+  for (const WriteExtent& extent : extents)
+    span = GetSpanningExtent(span, {extent.offset, extent.data.size()});
+  return span;
+}
+
 }  // namespace
 
 ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
@@ -84,16 +93,29 @@ Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> ex
                                  TimePoint deadline, BufferAccess access) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline);
-  co_return co_await call.Run(
-      RunAndWaitForWatchers(call, RunWrite(call, std::move(extents), access)));
+  const Extent span = GetSpan(extents);
+  Task<Status> write = ReportFailure(call.file(), span, RunWrite(call, std::move(extents), access));
+  co_return co_await call.Run(RunAndWaitForWatchers(call, std::move(write)));
+}
+
+Task<Status> ClientEngine::ReportFailure(FileId file, Extent extent, Task<Status> write) {
+  bool has_succeeded = false;
+  const ScopeExit report([&] {
+    if (!has_succeeded && failed_write_handler_) failed_write_handler_(file, extent);
+  });
+  Status status = co_await write;
+  has_succeeded = status.ok();
+  co_return status;
 }
 
 Task<Status> ClientEngine::WriteBack(EngineFilePtr file, std::vector<WriteExtent> extents,
                                      const WriteVersions* versions, TimePoint deadline) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline);
+  const Extent span = GetSpan(extents);
   Task<Status> write = RunWrite(call, std::move(extents), BufferAccess::kExclusive, versions);
   if (versions == nullptr) co_return co_await call.Run(std::move(write));
+  write = ReportFailure(call.file(), span, std::move(write));
   co_return co_await call.Run(
       call.RunWithinVersionLifetime(std::move(write), versions->start_time));
 }
@@ -174,6 +196,16 @@ Task<Status> ClientEngine::WatchPages(EngineFilePtr file, std::vector<ServerId> 
                                       Duration page_age, TimePoint deadline) {
   Call call(*context_, std::move(file), "page watch", deadline);
   co_return co_await call.Run(size_watcher_->RunWatchPages(call, std::move(servers), page_age));
+}
+
+Task<Result<FenceResult>> ClientEngine::FenceChanges(EngineFilePtr file,
+                                                     std::vector<ServerId> homes,
+                                                     TimePoint deadline) {
+  Call call(*context_, std::move(file), "fence", deadline);
+  const Revision revision = call.known_size().truncate_revision;
+  Result<FenceResult> result = co_await call.Run(RunFenceChanges(call, std::move(homes)));
+  if (call.known_size().truncate_revision != revision) read_ahead_->PrepareChange(call.file());
+  co_return result;
 }
 
 void ClientEngine::SetSizeChangeHandler(SizeChangeHandler handler) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -49,6 +50,14 @@ using SizeChangeHandler =
 struct FileChange {
   TimePoint time;           // An upper bound of when the server last changed the file.
   bool is_watched = false;  // By this engine: see ClientEngine::WatchSize.
+};
+
+// Is told the range of a write that has failed or was cancelled. It must not call the engine.
+using FailedWriteHandler = Function<void(FileId, Extent)>;
+
+struct FenceResult {
+  std::set<ServerId> unfenced_homes;  // Data of an earlier failed write can still appear there.
+  std::set<ServerId> absent_homes;    // Those of them whose disk may have such data.
 };
 
 struct EngineOptions {
@@ -166,6 +175,13 @@ class ClientEngine {
                           TimePoint deadline);
   // Cancels the tasks of the previous handler. Without a handler, no size is watched.
   void SetSizeChangeHandler(SizeChangeHandler handler);
+  void SetFailedWriteHandler(FailedWriteHandler handler) {
+    failed_write_handler_ = std::move(handler);
+  }
+  // Afterwards, each write to `homes` or truncate that had failed before this call shows in the
+  // reads of `file`, or never will, apart from the exceptions in the result.
+  Task<Result<FenceResult>> FenceChanges(EngineFilePtr file, std::vector<ServerId> homes,
+                                         TimePoint deadline);
   // See TruncateRequest for `uid`.
   Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline,
                         std::uint32_t uid = 0);
@@ -186,6 +202,9 @@ class ClientEngine {
   std::size_t GetStagedSize() const;
 
  private:
+  Task<Status> ReportFailure(FileId file, Extent extent, Task<Status> write);
+
+  FailedWriteHandler failed_write_handler_;
   std::unique_ptr<client::EngineContext> context_;
   std::unique_ptr<client::ReadAhead> read_ahead_;
   std::unique_ptr<client::SizeWatcher> size_watcher_;

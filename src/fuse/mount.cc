@@ -131,7 +131,7 @@ Status Mount::MountSession() {
   buffers_ = std::make_unique<RequestBufferPool>(kernel.max_transfer_size);
   SF_ASSIGN_OR_RETURN(const dev_t device, ReadDeviceNumber(options_.mount_point));
   connection_ = {fuse_session_fd(session_.get()), device, mount_point / GetHiddenDirectoryName(),
-                 kernel.flush_takes_lock, kernel.has_shared_mappings};
+                 kernel.flush_takes_lock};
   abort_process_.emplace(
       connection_.device,
       DeadMountService{connection_.descriptor, buffers_->buffer_size(),

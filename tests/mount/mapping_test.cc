@@ -268,16 +268,19 @@ TEST_F(MappedFileTest, AWriteBackOfManyStoresKeepsADelayedBufferedWrite) {
   EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected.replace(0, 4, "kept"));
 }
 
-// Bytes without a new version would lose to a failed write. Stored zeros show it by filling a hole.
-TEST_F(MappedFileTest, StoresOfEqualBytesAreWritten) {
+// Bytes without a new version would lose to a failed write that only the absent disk has. Stored
+// zeros show it by filling a hole.
+TEST_F(MappedFileTest, StoresOfEqualBytesAreWrittenWhileADiskIsAbsent) {
   constexpr off_t kSize = 4 * kMiB;
   ASSERT_EQ(::ftruncate(file_.get(), kSize), 0);
+  const FileAttributes attributes = GetValue(cluster().Connect().Stat("/file"));
+  cluster().Kill(FindHome("file", 0));
   SharedMapping mapping(file_, kSize, kReadWrite);
   mapping.Store(0, std::string(kSize, '\0'));
   ASSERT_EQ(mapping.Synchronize(), 0);
-  // A known bug: see journal/bugs/late-write-replaces-mapped-stores.md.
-  ExpectKnownFailure(::lseek(other_.get(), 0, SEEK_HOLE) == kSize, /*failure=*/false,
-                     /*success=*/true);
+  const off_t unit_size = attributes.stripe_size;
+  for (off_t offset = 0; offset < kSize; offset += unit_size * attributes.stripe_count)
+    EXPECT_GE(::lseek(other_.get(), offset, SEEK_HOLE), offset + unit_size);
 }
 
 TEST_F(MappedFileTest, AWriteBackOfSeparateRangesEndsDuringAMetadataOutage) {
@@ -467,7 +470,7 @@ TEST_F(MappedFileTest, ACopyKeepsTheStoresToOtherBytesOfItsPage) {
   EXPECT_TRUE(ReadAt(other_, 0, 500) == std::string(500, 'x'));
 }
 
-TEST_F(MappedFileTest, ReadsCopiesAndSendfileOfTheSameMountSeeEachStore) {
+TEST_F(MappedFileTest, ReadsAndCopiesOfTheSameMountSeeEachStore) {
   std::string expected = GenerateText(64 * kKiB, 1);
   WriteAt(file_, 0, expected);
   const FileDescriptor target = OpenFile(GetPath("target"));
@@ -480,9 +483,7 @@ TEST_F(MappedFileTest, ReadsCopiesAndSendfileOfTheSameMountSeeEachStore) {
   for (int round = 0; round < 10; ++round) {
     store(0);
     off_t offset = 0;
-    ASSERT_EQ(round < 5 ? ::sendfile(target.get(), file_.get(), &offset, 1)
-                        : ::copy_file_range(file_.get(), &offset, target.get(), nullptr, 1, 0),
-              1);
+    ASSERT_EQ(::copy_file_range(file_.get(), &offset, target.get(), nullptr, 1, 0), 1);
     ASSERT_EQ(ReadAt(target, round, 1), expected.substr(0, 1));
   }
 }
@@ -494,7 +495,7 @@ TEST_F(MappedFileTest, StoresSurviveAConcurrentSendfileOfTheirPage) {
   SharedMapping mapping(file_, text.size(), kReadWrite);
   const std::jthread sender = RunRepeatedly([&] {
     off_t offset = 0;
-    EXPECT_EQ(::sendfile(target.get(), file_.get(), &offset, 1), 1);
+    EXPECT_TRUE(::sendfile(target.get(), file_.get(), &offset, 1) == 1 || errno == EINVAL);
   });
   for (std::size_t offset = 0; offset < text.size(); ++offset) {
     mapping.data()[offset] = text[offset];
@@ -504,13 +505,14 @@ TEST_F(MappedFileTest, StoresSurviveAConcurrentSendfileOfTheirPage) {
   EXPECT_TRUE(ReadAt(other_, 0, kMiB) == text);
 }
 
-TEST_F(MappedFileTest, SendfileSeesEachStoreDuringAnotherSendfile) {
+TEST_F(MappedFileTest, SendfileMissesNoStoreDuringAnotherSendfile) {
   WriteAt(file_, 0, "-");
   const auto send_byte = [&] {
     const FileDescriptor target(::memfd_create("target", MFD_CLOEXEC));
     off_t offset = 0;
-    EXPECT_EQ(::sendfile(target.get(), file_.get(), &offset, 1), 1);
-    return ReadAt(target, 0, 1);
+    if (::sendfile(target.get(), file_.get(), &offset, 1) == 1) return ReadAt(target, 0, 1);
+    EXPECT_EQ(errno, EINVAL);
+    return ReadAt(file_, 0, 1);
   };
   SharedMapping mapping(file_, 1, kReadWrite);
   const std::jthread sender = RunRepeatedly(send_byte);
@@ -562,7 +564,7 @@ TEST_F(MappedFileTest, APageFromALateServerIsWatched) {
   EXPECT_EQ(mapping.GetText(), "new");
 }
 
-// A known bug: see journal/bugs/paused-mount-keeps-pages.md.
+// A limit of Linux: see journal/bugs/paused-mount-keeps-pages.md.
 TEST_F(MappedFileTest, APausedMountShowsNoOldBytes) {
   WriteAt(other_, 0, "old");
   const SharedMapping mapping(file_, 3, PROT_READ);
@@ -593,6 +595,37 @@ TEST_F(MappedFileTest, ATruncateDropsItsPagesIfAnotherMountRestoresTheSize) {
     write_last_byte();
     ASSERT_EQ(send_byte(0), 0);
   }
+}
+
+TEST_F(MappedFileTest, TwoMountsShareAPageWhoseCopyIsEvicted) {
+  constexpr std::size_t kSize = 544 * kMiB;  // Above the limit of the copies.
+  WriteAt(other_, 0, std::string(8192, '-'));
+  ASSERT_EQ(::ftruncate(file_.get(), kSize), 0);
+  SharedMapping mapping(file_, kSize, kReadWrite);
+  ASSERT_EQ(mapping.GetText().find('x'), std::string::npos);
+  mapping.Store(0, "stored");
+  WriteAt(other_, 7, "written");
+  WriteAt(other_, 4096, "clean");
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_EQ(ReadAt(other_, 0, 15), "stored-written-");
+  EXPECT_TRUE(mapping.GetText().substr(0, 8192) == ReadAt(other_, 0, 8192));
+}
+
+// Each mount restores the byte's previous value as soon as its mapping shows the other's store.
+TEST_F(MappedFileTest, AStoreDirectlyAfterAnUpdateIsKept) {
+  WriteAt(file_, 0, "a");
+  const auto pass_turns = [](const FileDescriptor& file, char own_turn, char other_turn) {
+    SharedMapping mapping(file, 1, kReadWrite);
+    volatile char& turn = *mapping.data();
+    const auto deadline = std::chrono::steady_clock::now() + 2min;
+    for (int round = 0; round < 50; ++round) {
+      while (turn != own_turn) ASSERT_TRUE(std::chrono::steady_clock::now() < deadline) << round;
+      turn = other_turn;
+      ASSERT_EQ(mapping.Synchronize(), 0);
+    }
+  };
+  const std::jthread thread([&] { pass_turns(other_, 'b', 'a'); });
+  pass_turns(file_, 'a', 'b');
 }
 
 TEST_F(MappedFileTest, SeekDataFindsAStore) {
@@ -814,8 +847,9 @@ class ReadIntoMappingTest : public MappedFileTest, public testing::WithParamInte
     MappedFileTest::SetUp();
   }
 
-  // Reads 'x' over a mapped '-' while the mount drops that page, and returns the mapped byte.
-  char ReadDuringPageDrop(const std::string& source_path) {
+  // Reads 'x' over a mapped '-' while the mount drops that page. Returns the mapped byte, or the
+  // negated errno of the read.
+  long ReadDuringPageDrop(const std::string& source_path) {
     WriteWholeFile(source_path, "x");
     WriteAt(file_, 0, "-");
     const FileDescriptor source = OpenFile(source_path, O_RDONLY);
@@ -828,8 +862,8 @@ class ReadIntoMappingTest : public MappedFileTest, public testing::WithParamInte
     });
     read.wait_for(1500ms);
     cluster().Resume(server);
-    EXPECT_EQ(read.get(), 1);
-    return mapping.GetText()[0];
+    const long size = read.get();
+    return size == 1 ? mapping.GetText()[0] : size;
   }
 };
 
@@ -837,14 +871,10 @@ TEST_P(ReadIntoMappingTest, SurvivesTheLossOfItsPages) {
   EXPECT_EQ(ReadDuringPageDrop(GetPath("source")), 'x');
 }
 
-TEST_P(ReadIntoMappingTest, AReadFromAnotherMountSurvivesTheLossOfItsPages) {
-  const char mapped_byte = ReadDuringPageDrop(GetSecondPath("source"));
-  if (GetParam() == IoInterface::kSynchronous || GetParam() == IoInterface::kLibaio) {
-    EXPECT_EQ(mapped_byte, 'x');
-  } else {
-    // A known bug: see journal/bugs/read-from-other-mount-into-mapping.md.
-    ExpectKnownFailure(mapped_byte, /*failure=*/'-', /*success=*/'x');
-  }
+TEST_P(ReadIntoMappingTest, AReadFromAnotherMountSurvivesTheLossOfItsPagesOrFails) {
+  const bool is_repaired =
+      GetParam() == IoInterface::kSynchronous || GetParam() == IoInterface::kLibaio;
+  EXPECT_EQ(ReadDuringPageDrop(GetSecondPath("source")), is_repaired ? 'x' : -EIO);
 }
 
 TEST_P(ReadIntoMappingTest, SurvivesAnotherMountsWritesToItsPage) {
@@ -855,16 +885,11 @@ TEST_P(ReadIntoMappingTest, SurvivesAnotherMountsWritesToItsPage) {
   WriteAt(other_, kSize, "x");
   SharedMapping mapping(file_, kSize, kReadWrite);
   const std::jthread writes = RunRepeatedly([&] { WriteAt(other_, kSize, "x"); });
-  int success_count = 0;
   for (off_t offset = 0; offset < 50; ++offset) {
     const long size = ReadWith(GetParam(), source, offset, {mapping.data(), kSize});
-    // A worker's only repetition fails if a slow host delays it.
-    if (size == -EIO && GetParam() == IoInterface::kIoUringWorker) continue;
     ASSERT_EQ(size, kSize);
     ASSERT_TRUE(mapping.GetText() == text.substr(offset, kSize)) << "offset=" << offset;
-    ++success_count;
   }
-  EXPECT_GT(success_count, 25);
 }
 
 TEST_P(ReadIntoMappingTest, AReadIntoOtherMemoryIsWhole) {
@@ -894,9 +919,42 @@ class UntracedMappingTest : public ReadIntoMappingTest {
   }
 };
 
-// A known bug: see journal/bugs/page-drop-loses-read.md.
-TEST_P(UntracedMappingTest, AReadSurvivesTheLossOfItsPages) {
-  ExpectKnownFailure(ReadDuringPageDrop(GetPath("source")), /*failure=*/'-', /*success=*/'x');
+TEST_P(UntracedMappingTest, AReadFailsAfterTheLossOfItsPages) {
+  EXPECT_EQ(ReadDuringPageDrop(GetPath("source")), -EIO);
+}
+
+// The source's mount cannot inspect the reader, so it repairs as little as another file system.
+TEST_P(UntracedMappingTest, PinnedPagesSurviveEachCallOnTheirFile) {
+  WriteWholeFile(GetPath("source"), "read");
+  const FileDescriptor source = OpenFile(GetPath("source"), O_RDONLY);
+  file_ = OpenFile(GetSecondPath("target"));
+  const TestMount third_mount(cluster(), {});
+  const FileDescriptor remote = OpenFile(third_mount.GetPath("target"));
+  WriteAt(file_, 0, "--------");
+  SharedMapping mapping(file_, 11, kReadWrite);
+  ASSERT_EQ(mapping.GetText()[0], '-');
+  first_mount().Pause();
+  std::atomic<pid_t> thread_id = 0;
+  std::jthread reader([&] {
+    thread_id = ::gettid();
+    EXPECT_EQ(::syscall(SYS_pread64, source.get(), mapping.data(), 4, 0), 4);
+  });
+  EXPECT_TRUE(WaitUntil([&] { return thread_id != 0 && IsWaitingForMount(thread_id); }));
+  mapping.Store(4, "s");
+  WriteAt(file_, 5, "l");
+  WriteAt(remote, 6, "r");
+  WriteAt(file_, 8, "L");
+  WriteAt(remote, 9, "R");
+  EXPECT_EQ(::ftruncate(file_.get(), 11), 0);
+  EXPECT_EQ(::lseek(file_.get(), 0, SEEK_DATA), 0);
+  const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_TRUE(::sendfile(copy.get(), file_.get(), nullptr, 1) == 1 || errno == EINVAL);
+  first_mount().Resume();
+  reader.join();
+  const std::string expected("readslr-LR\0", 11);
+  EXPECT_EQ(mapping.GetText(), expected);
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_EQ(ReadAt(remote, 0, 100), expected);
 }
 
 TEST_P(UntracedMappingTest, SendfileReturnsNoPaddingIfTheInflationCannotEnd) {

@@ -8,6 +8,7 @@
 #include "client/read/read_call.h"
 #include "client/size/file_size.h"
 #include "client/write/append_versions.h"
+#include "client/write/change_fence.h"
 #include "client/write/write_call.h"
 
 namespace stripeflow::client {
@@ -28,19 +29,10 @@ Task<Result<GrantMap>> FetchGrants(Call& call, Extent extent) {
   co_return grants;
 }
 
-// Afterwards, each truncate below `grants` is in the call's known size, or will never commit.
 Task<Status> ResolveEarlierTruncates(Call& call, const GrantMap& grants) {
-  std::map<ServerId, Version>& resolved = call.resolved_truncate_versions();
-  const auto is_resolved = [&](const auto& entry) {
-    return entry.second.mark_version <= resolved[entry.first];
-  };
-  if (std::ranges::all_of(grants, is_resolved)) co_return Status();
-  const TruncateStateRequest request{.file = call.file(), .fences = true};
-  SF_CO_ASSIGN_OR_RETURN(const TruncateReply state,
-                         co_await call.engine().meta.Call(request, call.deadline()));
-  call.known_size().Merge(state.last_truncate.revision, 0);
-  for (const auto& [home, grant] : grants) resolved[home] = grant.mark_version;
-  co_return Status();
+  VersionMap versions;
+  for (const auto& [home, grant] : grants) versions[home] = grant.mark_version;
+  return ResolveTruncates(call, std::move(versions));
 }
 
 Task<Result<bool>> HasBytes(Call& call, std::uint64_t offset, ByteView expected) {

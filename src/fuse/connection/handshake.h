@@ -18,7 +18,6 @@ struct KernelProperties {
   std::size_t max_transfer_size = 0;
   // Whether close takes the inode's lock exclusively before it sends a flush request.
   bool flush_takes_lock = false;
-  bool has_shared_mappings = false;
 };
 
 // Answers the kernel's first request on a newly mounted `session`.

@@ -27,6 +27,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       fragmented_write_back_mutex(link.loop(), 1),
       truncate_mutex(link.loop(), 1),
       write_behind(link, budget, file),
+      mapped_pages(link, kernel.executor, *this),
       link_(link),
       last_info_(info),
       permissions_(Permissions::FromFile(info)),
@@ -95,7 +96,9 @@ Task<> FileNode::InflateForLostWatch() {
 }
 
 Task<> FileNode::WriteBackStores(Extent extent) {
-  if (backing.is_mapped() && MayHaveStores()) co_await backing.WriteBack(extent);
+  if (!MayHaveStores()) co_return;
+  co_await backing.WriteBack(extent);
+  co_await mapped_pages.WaitForDeferredStores(extent);
 }
 
 void FileNode::RecordWrite(std::uint64_t end_offset) {
@@ -170,6 +173,13 @@ Status Handle::TakeWriteBackFailure() {
   if (known_write_back_failure == node->write_back_failure) return {};
   known_write_back_failure = node->write_back_failure;
   return *known_write_back_failure;
+}
+
+Task<Status> Handle::SecureStores() {
+  co_await node->mapped_pages.SecureStores();
+  if (known_store_failure == node->store_failure) co_return Status();
+  known_store_failure = node->store_failure;
+  co_return *known_store_failure;
 }
 
 BufferedWriter Handle::IdentifyWriter(pid_t thread_id) {

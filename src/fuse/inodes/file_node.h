@@ -15,7 +15,7 @@
 #include "fuse/jobs/job_table.h"
 #include "fuse/locks/lock_holders.h"
 #include "fuse/pages/backing_file.h"
-#include "fuse/pages/mapping_registry.h"
+#include "fuse/pages/mapped_pages.h"
 #include "fuse/pages/page_copies.h"
 
 namespace stripeflow::mount {
@@ -93,8 +93,11 @@ class FileNode {
 
   // Whether a mapping may have dirty pages, or pages that a read is filling.
   bool MayHaveStores() const { return !page_copies.is_empty(); }
-  // See BackingFile::WriteBack. Without a backing file, the kernel does it before its request.
+  // See BackingFile::WriteBack.
   Task<> WriteBackStores(Extent extent);
+  void RecordStoreFailure(const Status& status) {
+    store_failure = std::make_shared<Status>(status);
+  }
 
   // Whether a write is in progress, or has ended since `time`.
   bool IsBeingWritten(TimePoint time) const {
@@ -150,7 +153,9 @@ class FileNode {
   KernelSize kernel_size;
   BackingFile backing;
   std::shared_ptr<const Status> write_back_failure;  // The latest one of the backing inode.
-  bool has_all_page_copies = false;                  // Of the backing inode's cached pages.
+  // The latest loss of mapped stores that no reply to a write-back has reported.
+  std::shared_ptr<const Status> store_failure;
+  bool has_all_page_copies = false;  // Of the backing inode's cached pages.
   bool is_unlinked = false;
   // This mount has removed one of several names. The kernel may have decremented a link count that
   // already lacked it.
@@ -159,16 +164,14 @@ class FileNode {
   LockHolders lock_holders;
   Appender appender;
   PageCopies page_copies;
-  // From the first page copy until `read_write_count` is 0.
-  MappingRegistry::Registration mapping_registration;
   Semaphore fragmented_write_back_mutex;  // Bounds the memory for their extents.
   // The kernel does not suspend the write-back of a backing inode for a truncate. So while a
   // truncate holds a copy of the token, the mutex orders the two.
   const std::shared_ptr<const void> truncate_token = std::make_shared<char>();
   Semaphore truncate_mutex;
-  bool is_dropping_page_copies = false;
   WriteBehindBuffer write_behind;
   SmallWriteRouter small_writes;
+  MappedPages mapped_pages;  // Its tasks use the members above.
 
  private:
   bool MayKernelLackPermissions() const;
@@ -208,6 +211,8 @@ struct Handle {
   }
   // Returns the node's latest write-back failure, once, if this handle was open then.
   Status TakeWriteBackFailure();
+  // Awaits MappedPages::SecureStores, and then does the same for the node's `store_failure`.
+  Task<Status> SecureStores();
   // `thread_id` must be waiting for the reply to its write.
   BufferedWriter IdentifyWriter(pid_t thread_id);
 
@@ -227,6 +232,7 @@ struct Handle {
   int kernel_file_count = 1;  // With the backing file, which a mapping keeps open, it is 2.
   std::shared_ptr<const Status> known_write_back_failure =
       node ? node->write_back_failure : nullptr;
+  std::shared_ptr<const Status> known_store_failure = node ? node->store_failure : nullptr;
 };
 
 }  // namespace stripeflow::mount

@@ -9,6 +9,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <future>
 #include <tuple>
@@ -16,6 +17,7 @@
 #include "base/file_descriptor.h"
 #include "fuse/detached_thread.h"
 #include "fuse/inodes/inflated_size.h"
+#include "fuse/pages/page_extents.h"
 #include "mount_protocol/private_descriptors.h"
 #include "mount_protocol/process_tree.h"
 
@@ -26,15 +28,15 @@ constexpr int kMaxQueryCount = 100;
 // A path walk may wait for the lock of the root directory, whose holder may wait for the caller.
 constexpr std::chrono::seconds kRefreshTimeout(30);
 
-// Sends `body`, followed by `unreadable_size` bytes at a null pointer. Returns errno or 0.
+// Sends `body`, followed by `size` bytes at `data`, which may be null. Returns errno or 0.
 template <typename Body>
-int SendNotification(int descriptor, fuse_notify_code code, Body body,
-                     std::uint32_t unreadable_size = 0) {
+int SendNotification(int descriptor, fuse_notify_code code, Body body, std::uint32_t size = 0,
+                     const void* data = nullptr) {
   fuse_out_header header{.len = static_cast<std::uint32_t>(sizeof(header) + sizeof(body)),
                          .error = code};
-  header.len += unreadable_size;
+  header.len += size;
   const std::array<iovec, 3> parts = {
-      {{&header, sizeof(header)}, {&body, sizeof(body)}, {nullptr, unreadable_size}}};
+      {{&header, sizeof(header)}, {&body, sizeof(body)}, {const_cast<void*>(data), size}}};
   // Not writev, in which a sanitizer would report the null pointer.
   return ::syscall(SYS_writev, descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
 }
@@ -119,6 +121,13 @@ bool KernelInode::RaiseSize(std::uint64_t size) const {
   return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size) == EFAULT;
 }
 
+bool KernelInode::StoreBytes(std::uint64_t offset, ByteView data) const {
+  const fuse_notify_store_out store{
+      .nodeid = file_, .offset = offset, .size = static_cast<std::uint32_t>(data.size())};
+  return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size,
+                          data.data()) == 0;
+}
+
 bool KernelInode::Refresh(std::optional<std::uint64_t> sufficient_size) const {
   const auto refresh = [sufficient_size](int descriptor) {
     const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
@@ -157,6 +166,38 @@ bool KernelInode::WriteBackPages(Extent extent) const {
     return true;
   };
   return RunOnFile(write_back, /*has_timeout=*/false, O_RDONLY);
+}
+
+std::optional<PageMap> KernelInode::ReadCachedPages(Extent extent) const {
+  const auto pages = std::make_shared<PageMap>();
+  const auto read_pages = [extent, pages](int descriptor) {
+    ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    for (std::uint64_t offset = extent.offset; offset < extent.end(); offset += kPageSize) {
+      // A read past the size would apply a getattr reply. The mount fails that of an absent page.
+      const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
+      if (!cached) return false;
+      ByteVector page(std::clamp<std::uint64_t>(cached->stx_size, offset, offset + kPageSize) -
+                      offset);
+      const ssize_t size =
+          page.empty() ? 0 : ::syscall(SYS_pread64, descriptor, page.data(), page.size(), offset);
+      if (size < 0) continue;
+      page.resize(size);
+      pages->emplace(offset, std::move(page));
+    }
+    return true;
+  };
+  if (!RunOnFile(read_pages, /*has_timeout=*/true, O_RDONLY | kCachedOpenFlag)) return std::nullopt;
+  return std::move(*pages);
+}
+
+bool KernelInode::EvictUnusedPages(Extent extent) const {
+  const auto evict = [extent](int descriptor) {
+    return ::posix_fadvise(descriptor, static_cast<off_t>(extent.offset),
+                           static_cast<off_t>(extent.size), POSIX_FADV_DONTNEED) == 0;
+  };
+  if (!RunOnFile(evict, /*has_timeout=*/true, O_RDONLY)) return false;
+  const std::optional<PageMap> pages = ReadCachedPages(extent);
+  return pages && std::ranges::all_of(*pages, [](const auto& page) { return page.second.empty(); });
 }
 
 bool KernelInode::Invalidate(std::int64_t offset, std::int64_t size) const {

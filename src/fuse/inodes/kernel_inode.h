@@ -5,9 +5,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
+#include "base/bytes.h"
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "protocol/layout.h"
@@ -21,8 +23,7 @@ struct KernelConnection {
   int descriptor = -1;            // Of /dev/fuse.
   dev_t device = 0;               // The st_dev of the mount's files.
   std::string hidden_directory;   // The absolute path: see fuse/connection/hidden_directory.h.
-  bool flush_takes_lock = false;  // For these two, see KernelProperties.
-  bool has_shared_mappings = false;
+  bool flush_takes_lock = false;  // See KernelProperties.
   BackingConnection* backing = nullptr;
 };
 
@@ -36,6 +37,11 @@ struct KernelAccess {
 // Makes the kernel cache the name of the hidden directory. That lookup needs the lock of the root
 // directory, which a create holds while it may wait for one of the functions below.
 bool CacheHiddenDirectory(const KernelConnection& connection);
+
+using PageMap = std::map<std::uint64_t, ByteVector>;
+
+// With this flag, the mount's own descriptor of a backing file reads from the page cache.
+inline constexpr int kCachedOpenFlag = O_NONBLOCK;
 
 // Changes the kernel's inode of one file. Except for the first two, these functions may block on
 // requests to the mount, so they must not run on a shard. `connection` must outlive them.
@@ -57,8 +63,11 @@ class KernelInode {
   bool DiscardPages(std::uint64_t offset, std::uint64_t size = 0) const;
   // Sets the size to `size`, unless it is larger already. Also works during a truncate.
   bool RaiseSize(std::uint64_t size) const;
+  // Copies `data` into the cached pages, which stay mapped and do not become dirty. It raises the
+  // size to the end of `data`, and caches each absent page that it fills.
+  bool StoreBytes(std::uint64_t offset, ByteView data) const;
 
-  // The next four make system calls on the file, through the hidden directory. If the mount
+  // The next six make system calls on the file, through the hidden directory. If the mount
   // point no longer leads to this mount, they need a descriptor of `opener_thread_id`.
 
   // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
@@ -72,6 +81,11 @@ class KernelInode {
   // Writes back the dirty pages of `extent` in a backing inode, or all of them for a size of 0.
   // Returns false if it could not try.
   bool WriteBackPages(Extent extent) const;
+  // Returns the cached pages of the aligned `extent` in a backing inode, by offset. Each ends at
+  // the inode's size, so those past it are empty. Returns nullopt if it could not try.
+  std::optional<PageMap> ReadCachedPages(Extent extent) const;
+  // Drops those that are not mapped, pinned or dirty. Returns whether none remains.
+  bool EvictUnusedPages(Extent extent) const;
 
  private:
   bool Invalidate(std::int64_t offset, std::int64_t size) const;

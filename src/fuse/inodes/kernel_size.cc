@@ -116,7 +116,7 @@ Task<> KernelSize::PrepareIoctlWriteReply(std::optional<Extent> extent) {
   if (std::exchange(is_inflation_postponed_, false)) StartBarrierIfNeeded();
   co_await RaiseSize();
   // Linux 6.1 keeps the cached pages even of a direct write.
-  if (extent) co_await pages_.Discard(*extent);
+  if (extent) co_await pages_.Update(*extent);
 }
 
 void KernelSize::RecordAppendRequest(std::uint64_t size) {
@@ -264,7 +264,7 @@ Task<> KernelSize::RaiseSize() {
     if (!is_inflated()) {
       // A cached page has zeros past the old size.
       page_limit_ = std::max(page_limit_, size);
-      co_await pages_.Discard({old_size, size - old_size});
+      co_await pages_.Update({old_size, size - old_size});
     }
     co_await WaitUntilStable(LockHolder::kTruncatesPages);
     // Otherwise the inode was lowered meanwhile.
@@ -438,7 +438,7 @@ Task<> KernelSize::StoreSize(std::uint64_t size) {
   };
   Task<bool> update = RunUpdate(Update::kRaise, size, raise_size, [this, added](bool is_raised) {
     if (!is_raised) spdlog::warn("cannot raise the kernel's size of file={}", file_);
-    if (std::exchange(has_incomplete_page_, false)) updates_.Spawn(pages_.Discard(added));
+    if (std::exchange(has_incomplete_page_, false)) updates_.Spawn(pages_.Update(added));
   });
   co_await update;
 }

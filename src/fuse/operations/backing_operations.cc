@@ -41,7 +41,7 @@ Task<Status> OpenBackingFile(Shard& shard, Request& request, FileId id) {
     co_return MakeError(EACCES, "pid={} has not opened file={}", request.caller().pid, id);
   node->backing.RemoveExpectedOpen(file.fh);
   ++shard.files().GetHandle(file.fh).kernel_file_count;
-  file.keep_cache = node->MayHaveStores() ? 1 : 0;
+  file.keep_cache = 1;
   if (request.Reply(fuse_reply_open, &file)) co_return Status();
   co_return co_await Release(shard, request, file.fh);
 }

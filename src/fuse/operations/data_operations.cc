@@ -83,14 +83,6 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
   co_return true;
 }
 
-// After a copy, the kernel drops the target's pages with the stores to their other bytes. With this
-// reply it sends ordinary writes instead.
-bool RefuseCopyIfMappable(Request& request, const FileNode& node, const WriteCall& call) {
-  if (call.is_copy && node.read_write_count != 0 && !node.backing.is_attached())
-    request.ReplyStatus(EOPNOTSUPP);
-  return !request.is_pending();
-}
-
 Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   if (status.code() == kRestartError) {
@@ -108,7 +100,6 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   const Extent extent{call.offset, call.data.size()};
   co_await handle.node->backing.RaiseSize();
   co_await handle.node->kernel_size.PrepareWriteReply(extent, append_end);
-  if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   if (call.is_copy) handle.node->kernel_size.RecordCopyReply();
   shard.mount().loads().Record(request.caller(), {.written_byte_count = call.data.size()});
   RingOffsetGuard::FinishTransfer(call.ring_transfer, call.data.size());
@@ -230,7 +221,6 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   handle.node->kernel_size.RecordInodeLock();
-  if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   call.token = handle.node->kernel_size.BeginWrite();
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
   if (call.ring_guard) {
@@ -267,7 +257,7 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
       co_await ChangeSize(shard, request, node, handle_id, &ClientEngine::Extend, extent.end());
   if (status.ok()) {
     node.RecordWrite(extent.end());
-    co_await node.backing.Extend();
+    co_await node.backing.RaiseSize();
     // No page has changed. A read that holds one cannot lower the inode before this reply.
     co_await node.kernel_size.PrepareWriteReply(/*extent=*/std::nullopt);
   }

@@ -3,6 +3,7 @@
 #include "fuse/callers/call_kind.h"
 #include "fuse/connection/request_reader.h"
 #include "fuse/io_uring/ring_offset_guard.h"
+#include "fuse/pages/page_drops.h"
 #include "fuse/shard.h"
 
 namespace stripeflow::mount {
@@ -17,6 +18,7 @@ struct ReadCall {
   int flags = 0;  // The descriptor's current status flags.
   std::shared_ptr<RingOffsetGuard> ring_guard;
   RingOffsetGuard::TransferPtr ring_transfer;
+  std::uint64_t page_loss_count = CountEndedPageLosses();  // At the request's arrival.
 };
 
 struct WriteCall {

@@ -112,6 +112,7 @@ Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::ui
     std::ignore = co_await ReleaseClosedLocks(shard, node, owner);
   }
   co_await node->write_behind.Drain();
+  co_await node->mapped_pages.SecureStores();
   if (node->open_count == 0) co_await node->appender.ReleaseLock();
   for (Orphan& orphan : orphans) AdoptOrphan(shard, node->id, std::move(orphan));
   co_return Status();
@@ -126,8 +127,7 @@ void CloseHandle(Shard& shard, std::uint64_t handle_id) {
   shard.files().CloseHandle(handle_id);
   node->backing.RemoveExpectedOpen(handle_id);
   if (node->read_write_count == 0) {
-    node->page_copies.Clear();
-    node->mapping_registration.reset();
+    node->mapped_pages.Clear();
     node->has_all_page_copies = false;
   }
   if (node->open_count == 0) {
@@ -242,14 +242,18 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   // A barrier would make an unmount fail with EBUSY.
   co_await node->kernel_size.WaitForBarrier();
   if (unlock) std::ignore = co_await unlock->WaitUntil(shard.loop().Now() + kCloseTimeout);
-  if (handle.can_write()) SF_CO_RETURN_IF_ERROR(handle.TakeWriteBackFailure());
+  if (handle.can_write()) {
+    SF_CO_RETURN_IF_ERROR(handle.TakeWriteBackFailure());
+    SF_CO_RETURN_IF_ERROR(co_await handle.SecureStores());
+  }
   co_return handle.GetBufferedWriteStatus();
 }
 
 Task<Status> Synchronize(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {
-  const Handle& handle = shard.files().GetHandle(handle_id);
+  Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
   const std::uint64_t failure_count = node.write_behind.failure_count();
+  SF_CO_RETURN_IF_ERROR(co_await handle.SecureStores());
   co_await node.WaitUntilVisible();
   co_return node.write_behind.failure_count() != failure_count ? node.write_behind.last_failure()
                                                                : handle.GetBufferedWriteStatus();

@@ -297,11 +297,12 @@ fuse_lowlevel_ops MakeBackingOperationTable() {
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     Submit(raw, id, GetBackingAttributes, id);
   };
-  table.open = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
+  table.open = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (!IsFromMountThread(raw))
       return GetMount(raw).GetShard(id).Submit(Request(raw), OpenBackingFile, id);
-    // KernelInode::WriteBackPages needs no handle.
-    const fuse_open_out reply{.open_flags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
+    // The functions of KernelInode need no handle.
+    const std::uint32_t direct_flag = (file->flags & kCachedOpenFlag) != 0 ? 0 : FOPEN_DIRECT_IO;
+    const fuse_open_out reply{.open_flags = direct_flag | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
     Request(raw).ReplyBytes(std::as_bytes(std::span(&reply, 1)));
   };
   table.read = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {

@@ -11,8 +11,7 @@ Task<Status> SeekDataOrHole(Shard& shard, Request& request, std::uint64_t handle
   if (offset >= 0) {
     co_await handle.node->write_behind.Drain();
     const auto start = static_cast<std::uint64_t>(offset);
-    // This writes back what mappings have stored.
-    if (!handle.node->page_copies.is_empty()) co_await handle.node->pages.Discard({start, 0});
+    co_await handle.node->WriteBackStores({});
     // The range includes the end of the largest file, which is a hole.
     const SeekQuery query{.range = {start, kMaxFileSize - start + 1},
                           .finds_data = whence == SEEK_DATA,

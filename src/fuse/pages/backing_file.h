@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "fuse/connection/backing_connection.h"
@@ -42,30 +41,15 @@ class BackingFile {
   Task<> CorrectSize();
   // Await it before the reply to a truncate, once `file_size` includes that.
   Task<> Truncate(std::uint64_t size);
-  // The same for fallocate.
-  Task<> Extend() { return RunFrontWait({0, UINT64_MAX}, RaiseSize()); }
 
   // Writes back the stores to `extent`, or all stores for a size of 0, and keeps their pages.
   Task<> WriteBack(Extent extent);
-  // splice reads the pages of the front inode, which a store would leave outdated without a
-  // request. So before a read fills pages of one inode, this drops them from the other.
-  Task<> DiscardOtherPages(Extent extent, bool is_backing_read);
+  KernelPages& pages() { return pages_; }
+  KernelInode GetInode() const { return {access_.connection, file_}; }
+  // `handler` is awaited after each call that may have raised the inode's size.
+  void SetExtensionHandler(Function<Task<>()> handler) { extension_handler_ = std::move(handler); }
 
  private:
-  // Locked pages of the front inode wait for pages of the backing inode. A backing read that has
-  // waited for them for `deadlock_delay` proceeds, and adds a discard of its own pages to the wait.
-  struct FrontWait {
-    Extent extent;
-    Duration deadlock_delay;  // It grows, so that page faults cannot starve the wait.
-    std::list<Task<>> discards;
-  };
-
-  Task<> DiscardPages(KernelAccess access, std::vector<Extent> extents) const;
-  Task<> RunFrontWait(Extent extent, Task<> task);
-  // Returns the parts of `extent` for which a backing read still waits after `elapsed_time`.
-  std::vector<Extent> SubtractFrontWaits(Extent extent, Duration elapsed_time) const;
-  Task<> DiscardFrontPages(Extent extent);
-
   KernelAccess front_;
   KernelAccess access_;
   FileId file_;
@@ -74,9 +58,8 @@ class BackingFile {
   KernelSize kernel_size_;
   BackingId id_;
   bool is_mapped_ = false;
-  bool has_front_pages_ = false;
   std::map<pid_t, std::uint64_t> expected_opens_;  // The handles, by thread.
-  std::list<FrontWait> front_waits_;
+  Function<Task<>()> extension_handler_;
   Semaphore attach_mutex_;
   Condition state_changed_;
 };

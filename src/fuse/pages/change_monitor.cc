@@ -20,7 +20,6 @@ bool NeedsPoll(const FileNode& node, TimePoint now) {
 }
 
 Extent ConvertToFileRange(const Layout& layout, ServerId server, Extent range) {
-  if (range.size == 0) return range;
   const auto index = std::ranges::find(layout.servers, server) - layout.servers.begin();
   const std::uint64_t offset = layout.ToFileOffset(index, range.offset);
   return {offset, layout.ToFileOffset(index, range.end() - 1) + 1 - offset};
@@ -60,10 +59,15 @@ ChangeMonitor::ChangeMonitor(ClusterLink& link, const FileTable& files)
       size_update_ended_(link.loop()),
       write_back_may_end_(link.loop()) {
   link_.engine().SetSizeChangeHandler(std::bind_front(&ChangeMonitor::HandleSizeNotice, this));
+  link_.engine().SetFailedWriteHandler([this](FileId file, Extent extent) {
+    if (const auto node = files_.open_nodes().find(file); node != files_.open_nodes().end())
+      node->second->mapped_pages.ApplyFailedWrite(extent);
+  });
 }
 
 void ChangeMonitor::Stop() {
   link_.engine().SetSizeChangeHandler(nullptr);
+  link_.engine().SetFailedWriteHandler(nullptr);
   tasks_.CancelAll();
 }
 
@@ -80,8 +84,9 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
     co_await CoverSizeChange(node);
   }
   if (!pages) co_return;
-  co_await node->pages.Discard(ConvertToFileRange(node->layout, server, *pages),
-                               std::move(extend_timeout));
+  if (pages->size == 0) co_return co_await node->pages.Discard(*pages, std::move(extend_timeout));
+  co_await node->mapped_pages.ApplyNotice(ConvertToFileRange(node->layout, server, *pages), server,
+                                          std::move(extend_timeout));
 }
 
 Task<> ChangeMonitor::FinishWriteBack(FileNode& node) {

@@ -1,12 +1,11 @@
 #include "fuse/pages/kernel_pages.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "base/run_on_executor.h"
 #include "fuse/connection/backing_connection.h"
 #include "fuse/pages/page_drops.h"
+#include "fuse/pages/page_extents.h"
 #include "protocol/size_watch_messages.h"
 
 namespace stripeflow::mount {
@@ -15,12 +14,6 @@ namespace {
 constexpr std::size_t kMaxThreadCount = 4;
 constexpr std::size_t kMaxTransferThreadCount = 256;
 constexpr Duration kDelayInterval = kNoticeTimeout / 5;
-
-// A write-back ends at the file's size.
-std::uint64_t GetPageEnd(Extent extent) {
-  const auto page_size = static_cast<std::uint64_t>(::getpagesize());
-  return DivideRoundingUp(extent.end(), page_size) * page_size;
-}
 
 std::uint64_t GetDiscardEnd(Extent extent) { return extent.size == 0 ? UINT64_MAX : extent.end(); }
 
@@ -33,71 +26,138 @@ KernelPages::KernelPages(const KernelAccess& access, FileId file)
       threads_(access.loop, kMaxThreadCount),
       transfer_threads_(access.loop, kMaxTransferThreadCount) {}
 
+void KernelPages::SetUpdater(Updater* updater) {
+  if (updater == nullptr) discards_.CancelAll();
+  updater_ = updater;
+}
+
 Task<> KernelPages::Discard(Extent extent, Callback on_delay) {
   if (!may_be_cached()) co_return;
   const std::uint64_t read_count = read_count_;
-  std::vector<Promise<bool>> parts;
-  if (const BackingConnection* backing = access_.connection.backing) {
-    StartDiscards(backing->connection(), extent, parts);
+  // Those past a truncate do not count.
+  const bool may_lose_pages = extent.offset == 0 || extent.size != 0;
+  const std::shared_ptr<const void> loss = may_lose_pages ? updater_->BeginPageLoss() : nullptr;
+  std::vector<Promise<bool>> results;
+  if (const BackingConnection* backing = access_.connection.backing)
+    StartDiscards(backing->connection(), extent, results);
+  StartDiscards(access_.connection, extent, results);
+  co_await WaitForDiscards(std::move(results), extent, std::move(on_delay));
+  if (extent == Extent{}) discarded_read_count_ = std::max(discarded_read_count_, read_count);
+}
+
+Task<> KernelPages::DiscardFront(Extent extent, Callback on_delay) {
+  if (!may_be_cached()) co_return;
+  std::vector<Promise<bool>> results;
+  StartDiscards(access_.connection, extent, results);
+  co_await WaitForDiscards(std::move(results), extent, std::move(on_delay));
+}
+
+Task<> KernelPages::DiscardIdleFront(Extent extent) {
+  std::vector<Part> parts = SplitAtTransfers(access_.connection, extent);
+  std::erase_if(parts, [](const Part& part) { return part.transfer != nullptr; });
+  // It takes no permit, whose holders may be waiting for the caller's pages.
+  for (const Part& part : parts) {
+    const auto discard = [inode = KernelInode(access_.connection, file_), range = part.extent] {
+      return inode.DiscardPages(range.offset, range.size);
+    };
+    co_await RunOnExecutor(access_.loop, access_.executor, discard);
   }
-  StartDiscards(access_.connection, extent, parts);
+}
+
+Task<> KernelPages::Update(Extent extent) {
+  if (!may_be_cached()) co_return;
+  if (!updater_->KeepsPages()) co_return co_await Discard(extent);
+  if (access_.connection.backing == nullptr) co_return co_await updater_->ExtendPages(extent);
+  co_await DiscardFront(extent);
+  co_await updater_->UpdatePages(extent);
+}
+
+Task<> KernelPages::WaitForDiscards(std::vector<Promise<bool>> results, Extent extent,
+                                    Callback on_delay) {
   const auto is_awaited = [this](const TransferPtr& transfer) {
     return access_.loop.Now() < transfer->deadline;
   };
   TimePoint check_time = on_delay ? access_.loop.Now() + kDelayInterval : TimePoint::max();
-  for (const Promise<bool>& part : parts) {
-    while (!part.is_set()) {
-      co_await part.WaitUntil(check_time);
+  for (const Promise<bool>& result : results) {
+    while (!result.is_set()) {
+      co_await result.WaitUntil(check_time);
       if (access_.loop.Now() < check_time) continue;
       check_time = access_.loop.Now() + kDelayInterval;
       if (std::ranges::any_of(ListTransfers(extent), is_awaited)) on_delay();
     }
   }
-  if (extent == Extent{}) discarded_read_count_ = std::max(discarded_read_count_, read_count);
 }
 
 std::vector<KernelPages::TransferPtr> KernelPages::ListTransfers(Extent extent) const {
   std::vector<TransferPtr> transfers;
   for (const auto& [offset, transfer] : transfers_) {
     if (offset >= GetDiscardEnd(extent)) break;
-    if (GetPageEnd(transfer->extent) > extent.offset) transfers.push_back(transfer);
+    if (RoundToPages(transfer->extent).end() > extent.offset) transfers.push_back(transfer);
   }
   return transfers;
 }
 
+bool KernelPages::IsBackingRead(const Transfer& transfer) const {
+  return transfer.read_connection != nullptr && transfer.read_connection != &access_.connection;
+}
+
+bool KernelPages::HasBackingRead(Extent extent) const {
+  return std::ranges::any_of(ListTransfers(extent),
+                             [this](const auto& transfer) { return IsBackingRead(*transfer); });
+}
+
 // The kernel drops the pages of one call in order, so a stalled transfer would keep all later ones.
-void KernelPages::StartDiscards(const KernelConnection& connection, Extent extent,
-                                std::vector<Promise<bool>>& parts) {
+std::vector<KernelPages::Part> KernelPages::SplitAtTransfers(const KernelConnection& connection,
+                                                             Extent extent) const {
+  std::vector<Part> parts;
   std::uint64_t offset = extent.offset;
   const auto discard_up_to = [&](std::uint64_t end, const TransferPtr& transfer) {
     end = std::min(end, GetDiscardEnd(extent));
     if (end <= offset) return;
-    const Extent part{offset, end == UINT64_MAX ? 0 : end - offset};
-    discards_.Spawn(
-        RunDiscard({connection, file_}, part, transfer, parts.emplace_back(access_.loop)));
+    parts.push_back({{offset, end == UINT64_MAX ? 0 : end - offset}, transfer});
     offset = end;
   };
   for (const TransferPtr& transfer : ListTransfers(extent)) {
     if (transfer->read_connection != nullptr && transfer->read_connection != &connection) continue;
     discard_up_to(transfer->extent.offset, nullptr);
-    discard_up_to(GetPageEnd(transfer->extent), transfer);
+    discard_up_to(RoundToPages(transfer->extent).end(), transfer);
   }
   discard_up_to(UINT64_MAX, nullptr);
+  return parts;
 }
 
-Task<> KernelPages::RunDiscard(KernelInode inode, Extent extent, TransferPtr transfer,
-                               Promise<bool> done) {
-  while (transfer && transfer->read_connection != nullptr && !transfer->has_ended) {
+void KernelPages::StartDiscards(const KernelConnection& connection, Extent extent,
+                                std::vector<Promise<bool>>& results) {
+  if (extent.size == 0 && connection.backing == nullptr && updater_->KeepsPages())
+    extent.offset = updater_->GetTruncatedOffset(extent.offset);
+  for (const Part& part : SplitAtTransfers(connection, extent))
+    discards_.Spawn(RunDiscard(connection, part, results.emplace_back(access_.loop)));
+}
+
+Task<bool> KernelPages::WaitForRead(TransferPtr transfer) {
+  while (!transfer->has_ended) {
     if (access_.loop.Now() >= transfer->deadline) {
       transfer->is_outdated = true;
       RecordRead();
-      co_return done.Set(true);
+      co_return false;
     }
     co_await transfer_ended_.WaitUntil(transfer->deadline);
   }
-  Semaphore& threads = transfer ? transfer_threads_ : threads_;
+  co_return true;
+}
+
+Task<> KernelPages::RunDiscard(const KernelConnection& connection, Part part, Promise<bool> done) {
+  if (part.transfer && part.transfer->read_connection != nullptr) {
+    const bool has_ended = co_await WaitForRead(part.transfer);
+    if (!has_ended) co_return done.Set(true);
+  }
+  Semaphore& threads = part.transfer ? transfer_threads_ : threads_;
   const Semaphore::Permit permit = co_await threads.Acquire();
-  const auto discard = [inode, extent, file = file_, may_be_writable = may_be_writable_] {
+  const bool may_be_writable = connection.backing == nullptr && updater_->KeepsPages();
+  std::shared_ptr<const void> exclusion;
+  if (may_be_writable) exclusion = co_await updater_->BeginDiscard(ResolveOpenEnd(part.extent));
+  const auto discard = [inode = KernelInode(connection, file_), extent = part.extent, file = file_,
+                        may_be_writable] {
     const auto discard_pages = [&] { return inode.DiscardPages(extent.offset, extent.size); };
     return may_be_writable ? RunPageDrop(file, discard_pages) : discard_pages();
   };

@@ -6,9 +6,9 @@
 namespace stripeflow::mount {
 namespace {
 
-void SetDeviceLock(const KernelConnection& connection, short type) {
+void SetDeviceLock(const KernelConnection& connection, off_t offset, short type) {
   struct flock range {
-    .l_type = type, .l_start = static_cast<off_t>(connection.device), .l_len = 1
+    .l_type = type, .l_start = offset, .l_len = 1
   };
   if (::fcntl(connection.descriptor, F_OFD_SETLK, &range) != 0 && type != F_UNLCK) {
     spdlog::warn(
@@ -27,20 +27,26 @@ bool IsRangeLocked(int descriptor, off_t offset, off_t size) {
 
 }  // namespace
 
-MappingRegistry::Registration MappingRegistry::RegisterMount() {
-  const auto unregister_mount = [this](const void* /*registry*/) {
+off_t MappingRegistry::GetLockOffset(dev_t device, Kind kind) {
+  constexpr off_t kLossOffset = off_t{1} << 48;  // Above all device numbers.
+  return static_cast<off_t>(device) + (kind == Kind::kLoss ? kLossOffset : 0);
+}
+
+MappingRegistry::Registration MappingRegistry::Register(Kind kind) {
+  const off_t offset = GetLockOffset(connection_.device, kind);
+  const auto unregister_mount = [this, kind, offset](const void* /*registry*/) {
     const std::scoped_lock lock(mutex_);
-    if (--registration_count_ == 0) SetDeviceLock(connection_, F_UNLCK);
+    if (--registration_counts_[kind] == 0) SetDeviceLock(connection_, offset, F_UNLCK);
   };
   const std::scoped_lock lock(mutex_);
-  if (registration_count_++ == 0) SetDeviceLock(connection_, F_RDLCK);
+  if (registration_counts_[kind]++ == 0) SetDeviceLock(connection_, offset, F_RDLCK);
   return {this, unregister_mount};
 }
 
 bool MappingRegistry::HasOtherMount() const { return IsRangeLocked(connection_.descriptor, 0, 0); }
 
-bool MappingRegistry::IsOtherMount(dev_t device) const {
-  return IsRangeLocked(connection_.descriptor, static_cast<off_t>(device), 1);
+bool MappingRegistry::IsRegistered(dev_t device, Kind kind) const {
+  return IsRangeLocked(connection_.descriptor, GetLockOffset(device, kind), 1);
 }
 
 }  // namespace stripeflow::mount

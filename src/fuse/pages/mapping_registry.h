@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -19,14 +20,23 @@ class MappingRegistry {
   explicit MappingRegistry(const KernelConnection& connection) : connection_(connection) {}
 
   // This mount is registered while any result exists.
-  Registration RegisterMount();
+  Registration RegisterMount() { return Register(Kind::kMount); }
+  // The same for a mount that has begun a PageLoss of a file that is still open.
+  Registration RegisterLoss() { return Register(Kind::kLoss); }
   bool HasOtherMount() const;
-  bool IsOtherMount(dev_t device) const;
+  bool IsOtherMount(dev_t device) const { return IsRegistered(device, Kind::kMount); }
+  bool HasLostPages(dev_t device) const { return IsRegistered(device, Kind::kLoss); }
 
  private:
+  enum class Kind : std::uint8_t { kMount, kLoss };
+
+  static off_t GetLockOffset(dev_t device, Kind kind);
+  Registration Register(Kind kind);
+  bool IsRegistered(dev_t device, Kind kind) const;
+
   const KernelConnection& connection_;
   std::mutex mutex_;
-  std::size_t registration_count_ = 0;
+  std::map<Kind, std::size_t> registration_counts_;
 };
 
 }  // namespace stripeflow::mount

@@ -33,6 +33,9 @@ struct Suspension {
 
 std::atomic<std::uint64_t> begun_count = 0;
 std::atomic<std::uint64_t> ended_count = 0;
+std::atomic<std::uint64_t> begun_loss_count = 0;
+std::atomic<std::uint64_t> ended_loss_count = 0;
+std::atomic<std::uint64_t> unchecked_read_count = 0;
 // Direct-mapped. An entry has a thread's id, and above it `ended_count` as of an earlier read.
 std::array<std::atomic<std::uint64_t>, kTableSize> previous_reads;
 std::array<FileDrops, kTableSize> file_drops;  // Files whose ids collide share an entry.
@@ -68,9 +71,17 @@ bool IsSuspended(FileId file) {
 
 }  // namespace
 
-PageDrop::PageDrop() { ++begun_count; }
+PageLoss::PageLoss() { ++begun_loss_count; }
 
-PageDrop::~PageDrop() { ++ended_count; }
+PageLoss::~PageLoss() { ++ended_loss_count; }
+
+std::uint64_t CountEndedPageLosses() { return ended_loss_count; }
+
+bool HasPageLossSince(std::uint64_t earlier_count) { return begun_loss_count != earlier_count; }
+
+void RecordUncheckedRead() { ++unchecked_read_count; }
+
+std::uint64_t CountUncheckedReads() { return unchecked_read_count; }
 
 bool RunPageDrop(FileId file, const std::function<bool()>& discard) {
   const auto deadline = SteadyClock::now() + kMaxSuspensionTime;
@@ -81,13 +92,11 @@ bool RunPageDrop(FileId file, const std::function<bool()>& discard) {
   }
   ++drops.active_count;
   lock.unlock();
-  bool result = false;
-  {
-    const PageDrop drop;
-    // This waits for the replies that have not seen the drop.
-    std::unique_lock(reply_mutex).unlock();
-    result = discard();
-  }
+  ++begun_count;
+  // This waits for the replies that have not seen the drop.
+  std::unique_lock(reply_mutex).unlock();
+  const bool result = discard();
+  ++ended_count;
   lock.lock();
   drops.last_ended_count = ended_count.load();
   --drops.active_count;

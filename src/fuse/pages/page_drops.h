@@ -8,23 +8,33 @@
 #include "protocol/layout.h"
 
 // The kernel pins the destination pages of a read before it sends the request. If they belong to a
-// shared mapping and are dropped before the reply, the read's bytes are lost. This module finds the
-// reads to which that may have happened. It is thread-safe.
+// shared mapping and are dropped before the reply, the read's bytes are lost. The mount drops such
+// pages only past a truncate, or if it cannot keep them current (mapped_pages.h). This module finds
+// the reads to which that may have happened. It is thread-safe.
 namespace stripeflow::mount {
 
-// Exists while the kernel may be dropping pages of a writable mapping.
-class PageDrop {
+// Exists while the kernel may be dropping pages below the size of a file to which a program has
+// stored. A pin counts as a store.
+class PageLoss {
  public:
-  PageDrop();
-  PageDrop(const PageDrop&) = delete;
-  PageDrop& operator=(const PageDrop&) = delete;
-  ~PageDrop();
+  PageLoss();
+  PageLoss(const PageLoss&) = delete;
+  PageLoss& operator=(const PageLoss&) = delete;
+  ~PageLoss();
 };
 
-// Runs `discard`, which drops such pages of `file`, and returns its result. It blocks.
+std::uint64_t CountEndedPageLosses();
+// Whether a PageLoss has existed since CountEndedPageLosses returned `earlier_count`.
+bool HasPageLossSince(std::uint64_t earlier_count);
+// For a read that may have pinned its pages before a drop, and whose destination is unknown.
+void RecordUncheckedRead();
+std::uint64_t CountUncheckedReads();
+
+// Runs `discard`, which drops pages of a writable mapping of `file`, and returns its result. It
+// blocks.
 bool RunPageDrop(FileId file, const std::function<bool()>& discard);
 
-// Calls `reply` and returns true, unless a PageDrop has existed since the latest
+// Calls `reply` and returns true, unless a RunPageDrop has run since the latest
 // AcknowledgePageDrops of `thread_id`.
 bool ReplyUnlessPagesDropped(pid_t thread_id, const std::function<void()>& reply);
 // The same, but only a RunPageDrop of one of `files` counts.

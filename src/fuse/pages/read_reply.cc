@@ -30,8 +30,10 @@ struct MappedPart {
 struct SharedMappings {
   std::vector<Extent> address_ranges;
   std::set<FileId> files;  // Of this mount.
+  bool is_known = false;   // Otherwise the mount has no ptrace access to the process.
   bool has_other_mount = false;
-  bool has_io_uring = false;  // The process also maps a ring.
+  bool has_other_loss = false;  // See MappingRegistry::HasLostPages.
+  bool has_io_uring = false;    // The process also maps a ring.
 };
 
 SharedMappings ListSharedMappings(pid_t thread_id, dev_t device, const MappingRegistry& registry) {
@@ -46,12 +48,14 @@ SharedMappings ListSharedMappings(pid_t thread_id, dev_t device, const MappingRe
     const int field_count =
         std::sscanf(line.c_str(), "%" SCNx64 "-%" SCNx64 " %*cw%*cs %*x %x:%x %" SCNu64, &start,
                     &end, &major_number, &minor_number, &file);
+    mappings.is_known = true;
     mappings.has_io_uring |= line.ends_with("[io_uring]");
     if (field_count != 5) continue;
     if (const dev_t mapped_device = makedev(major_number, minor_number); mapped_device == device) {
       mappings.files.insert(file);
     } else if (registry.IsOtherMount(mapped_device)) {
       mappings.has_other_mount = true;
+      mappings.has_other_loss |= registry.HasLostPages(mapped_device);
     } else {
       continue;
     }
@@ -152,8 +156,11 @@ Destination FindDestination(pid_t thread_id, const SystemCallInfo& call, FileIde
   return destination;
 }
 
-bool MayBeRingReadIntoMapping(const SystemCallInfo& call, const Destination& destination) {
-  if (!destination.has_ring_read) return false;
+bool MayBeRingReadIntoMapping(const SystemCallInfo& call, const Destination& destination,
+                              bool has_page_loss) {
+  // No entry shows a provided buffer, and the program may have reused the request's entry.
+  if (!destination.has_ring_read && (!has_page_loss || destination.candidate_count != 0))
+    return false;
   if (call.repeats_after_eagain || call.is_io_uring_thread) return true;
   // A linked operation starts at its thread's next return to user mode, from whatever call.
   return call.kind != CallKind::kUnreadable && !call.may_read_into_kernel;
@@ -194,12 +201,25 @@ Task<Status> StoreInMappings(Shard& shard, Request& request, const Destination& 
   co_return co_await RunOnExecutor(shard.loop(), shard.executor(), std::move(store_parts));
 }
 
+// For a read whose destination is unknown. It may have pinned pages before a loss that ended before
+// its request arrived, which the next msync of those pages reports.
+Status AcceptUncheckedRead(pid_t thread_id, bool has_page_loss) {
+  if (has_page_loss) {
+    return MakeError(EIO,
+                     "a shared mapping has lost its pages, and the mount cannot tell whether the "
+                     "read of pid={} fills them",
+                     thread_id);
+  }
+  RecordUncheckedRead();
+  return {};
+}
+
 }  // namespace
 
 Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteView data) {
   const pid_t thread_id = request.caller().pid;
   const auto send_data = [&] {
-    RingOffsetGuard::FinishTransfer(std::move(read.ring_transfer), data.size());
+    RingOffsetGuard::FinishTransfer(read.ring_transfer, data.size());
     request.ReplyBytes(data);
   };
   const auto reply = [&] {
@@ -208,7 +228,10 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   };
   // This mount does not see when another one drops pages.
   const MappingRegistry& registry = shard.mount().mapping_registry();
-  if (!registry.HasOtherMount() && ReplyUnlessPagesDropped(thread_id, send_data))
+  // All threads outside the mount's PID namespace share their acknowledgements.
+  const auto has_page_loss = [&] { return HasPageLossSince(read.page_loss_count); };
+  if (!registry.HasOtherMount() && !has_page_loss() &&
+      ReplyUnlessPagesDropped(thread_id, send_data))
     co_return Status();
   const FileIdentity file{shard.mount().connection().device, read.file};
   const auto list_mappings = [thread_id, file, &registry] {
@@ -216,6 +239,10 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   };
   const SharedMappings mappings =
       co_await RunOnExecutor(shard.loop(), shard.executor(), list_mappings);
+  if (!mappings.is_known) {
+    if (!has_page_loss() && ReplyUnlessPagesDropped(thread_id, send_data)) co_return Status();
+    SF_CO_RETURN_IF_ERROR(AcceptUncheckedRead(thread_id, has_page_loss()));
+  }
   if (mappings.address_ranges.empty()) {
     reply();
     co_return Status();
@@ -229,9 +256,14 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   };
   const Destination destination =
       co_await RunOnExecutor(shard.loop(), shard.executor(), find_destination);
-  if (MayBeRingReadIntoMapping(call, destination)) {
+  if (destination.candidate_count == 0 && !call.may_read_into_kernel &&
+      (mappings.has_other_loss || call.kind == CallKind::kUnreadable)) {
+    SF_CO_RETURN_IF_ERROR(
+        AcceptUncheckedRead(thread_id, mappings.has_other_loss || has_page_loss()));
+  }
+  if (MayBeRingReadIntoMapping(call, destination, has_page_loss())) {
     if (ReplyUnlessPagesDropped(thread_id, destination.mappings.files, reply)) co_return Status();
-    RingOffsetGuard::FinishTransfer(std::move(read.ring_transfer), 0);
+    RingOffsetGuard::FinishTransfer(read.ring_transfer, 0);
     co_return co_await RepeatIoUringRead(shard, request, call, destination.mappings.files);
   }
   SF_CO_RETURN_IF_ERROR(co_await StoreInMappings(shard, request, destination, data));

@@ -36,6 +36,24 @@ TimePoint ChangeTable::GetRevokedExpiry(FileId file) const {
   return found->second.expiry;
 }
 
+void ChangeTable::EndChange(FileId file) {
+  Entry& entry = UpdateEntry(file);
+  --entry.pending_count;
+  ++entry.ended_count;
+}
+
+std::uint64_t ChangeTable::CountBegunChanges(FileId file) const {
+  const auto found = current_.entries.find(file);
+  return found == current_.entries.end() ? 0
+                                         : found->second.ended_count + found->second.pending_count;
+}
+
+bool ChangeTable::HaveChangesEnded(FileId file, std::uint64_t begun_count) const {
+  const auto found = current_.entries.find(file);
+  return found == current_.entries.end() || found->second.pending_count == 0 ||
+         found->second.ended_count >= begun_count;
+}
+
 Duration ChangeTable::GetIdleTime(FileId file) const {
   for (const Generation* generation : {&current_, &previous_}) {
     const auto found = generation->entries.find(file);

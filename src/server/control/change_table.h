@@ -28,7 +28,10 @@ class ChangeTable {
 
   // Call these around the append of a record of the file.
   void BeginChange(FileId file) { ++UpdateEntry(file).pending_count; }
-  void EndChange(FileId file) { --UpdateEntry(file).pending_count; }
+  void EndChange(FileId file);
+  // Appends end in order, so these two wait for the ones that are pending at the first call.
+  std::uint64_t CountBegunChanges(FileId file) const;
+  bool HaveChangesEnded(FileId file, std::uint64_t begun_count) const;
   // For any other change, once it is visible and before it is acknowledged.
   void RecordChange(FileId file) { UpdateEntry(file); }
   Duration GetIdleTime(FileId file) const;
@@ -41,6 +44,7 @@ class ChangeTable {
   struct Entry {
     TimePoint change_time;
     std::size_t pending_count = 0;
+    std::uint64_t ended_count = 0;
   };
   struct Generation {
     TimePoint start_time;

@@ -29,10 +29,8 @@ VersionAuthority::VersionAuthority(const Clock& clock, Incarnation incarnation, 
 }
 
 Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file, bool ends_exclusion) {
+  SF_RETURN_IF_ERROR(CheckNoWriteHold(file));
   if (const auto entry = truncated_files_.find(file); entry != truncated_files_.end()) {
-    if (clock_.Now() < entry->second.write_hold_end) {
-      return MakeError(EBUSY, "a truncate of file={} is taking its versions", file);
-    }
     entry->second.last_write_version = last_version_ + 1;
   }
   const VersionGrant grant{IssueVersion(), mark_versions_[file % kTruncateTableSize],
@@ -112,8 +110,33 @@ TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write
   }
   TruncatedFile& state = TrackTruncatedFile(file);
   state.write_hold_end = std::max(state.write_hold_end, clock_.Now() + write_hold);
-  mark_versions_[file % kTruncateTableSize] = IssueVersion();
+  mark_versions_[file % kTruncateTableSize] = state.truncate_version = IssueVersion();
   return {last_version_, state.last_write_version};
+}
+
+Status VersionAuthority::CheckNoWriteHold(FileId file) const {
+  const auto entry = truncated_files_.find(file);
+  if (entry == truncated_files_.end() || clock_.Now() >= entry->second.write_hold_end) return {};
+  return MakeError(EBUSY, "a truncate of file={} is taking its versions", file);
+}
+
+bool VersionAuthority::MayEarlierIncarnationBeValid() const {
+  const Incarnation incarnation = GetIncarnation(last_version_);
+  return incarnation > 1 && GetIncarnation(floor_) < incarnation;
+}
+
+Version VersionAuthority::GetTruncateVersion(FileId file) const {
+  if (const auto entry = truncated_files_.find(file); entry != truncated_files_.end())
+    return entry->second.truncate_version;
+  const bool may_be_evicted = eviction_queue_.size() >= kMaxTruncatedFileCount;
+  return may_be_evicted || MayEarlierIncarnationBeValid()
+             ? mark_versions_[file % kTruncateTableSize]
+             : 0;
+}
+
+bool VersionAuthority::MayHaveHandedOff(FileId file) const {
+  const Version version = handoff_versions_[file % kTruncateTableSize];
+  return version != 0 && version >= floor_;
 }
 
 VersionAuthority::TruncatedFile& VersionAuthority::TrackTruncatedFile(FileId file) {

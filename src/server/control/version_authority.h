@@ -30,6 +30,18 @@ class VersionAuthority {
   bool MayReceiveBufferedWrite(FileId file, std::uint64_t session_id) const;
   void ReleaseBufferedVersion(FileId file, Version version);
   TruncateGrant GrantTruncateVersion(FileId file, Duration write_hold);
+  // Returns EBUSY during that `write_hold`.
+  Status CheckNoWriteHold(FileId file) const;
+  // Returns an upper bound of the versions of the file's truncates that may still commit, or 0.
+  Version GetTruncateVersion(FileId file) const;
+  // Call it when a write of `file` is told to use delegates.
+  void RecordHandoff(FileId file) {
+    handoff_versions_[file % kTruncateTableSize] = last_version_ + 1;
+  }
+  // Whether the version of such a write may still be valid.
+  bool MayHaveHandedOff(FileId file) const;
+  // Whether the floor has yet to pass the versions of an earlier incarnation.
+  bool MayEarlierIncarnationBeValid() const;
   Version IssueVersion() { return ++last_version_; }
   Version last_version() const { return last_version_; }
 
@@ -50,6 +62,7 @@ class VersionAuthority {
   struct TruncatedFile {
     Version last_write_version = 0;
     TimePoint write_hold_end;
+    Version truncate_version = 0;
   };
   struct BufferedFile {
     std::optional<std::uint64_t> exclusive_session_id;
@@ -74,6 +87,7 @@ class VersionAuthority {
   Version floor_;
   std::deque<Sample> samples_;
   std::array<Version, kTruncateTableSize> mark_versions_{};
+  std::array<Version, kTruncateTableSize> handoff_versions_{};
   std::unordered_map<FileId, TruncatedFile> truncated_files_;
   std::deque<FileId> eviction_queue_;
   std::unordered_map<FileId, BufferedFile> buffered_files_;

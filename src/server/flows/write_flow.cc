@@ -100,6 +100,7 @@ Status WriteFlow::SendCredits(std::uint32_t count) {
 }
 
 std::optional<VersionGrant> WriteFlow::GrantBypassVersion() {
+  if (!is_parity_) resources_.context.versions.RecordHandoff(file_);
   if (is_parity_ || has_started() || !resources_.context.lease.Check().ok()) return std::nullopt;
   const Result<VersionGrant> grant =
       resources_.context.versions.GrantWriteVersion(file_, uses_version_);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "server/flows/buffer_pool.h"
+#include "server/flows/fence_service.h"
 #include "server/flows/flow_scheduler.h"
 #include "server/server_context.h"
 
@@ -15,6 +16,7 @@ struct WriteResources {
   std::shared_ptr<BufferPool> pool;
   FlowScheduler scheduler;
   std::uint64_t delegated_size = 0;
+  FenceService fence_service{context, scheduler};
 };
 
 // The server's side of one write: Ready with the version, chunks under credits, WriteAck. A credit
@@ -26,6 +28,7 @@ class WriteFlow final : public Flow {
 
   FileId file() const { return file_; }
   bool is_parity() const { return is_parity_; }
+  std::uint32_t unreceived_count() const { return unreceived_count_; }
   std::uint32_t credit_count() const { return credit_count_; }
   bool needs_credits() const { return ungranted_count_ > 0; }
   // Verifies and appends the payload of `frame`, which is in a buffer of a write flow, unless that

@@ -1,3 +1,4 @@
+#include "protocol/fence_messages.h"
 #include "protocol/query_messages.h"
 #include "server/control/size_watch_table.h"
 #include "support/test_helpers.h"
@@ -49,12 +50,11 @@ class SizeWatchTest : public ServerFixture {
     EXPECT_FALSE(IsWatched());
   }
 
-  // Returns the first byte after a write of it whose data arrives after a WatchPages.
-  char WatchPagesDuringWrite() {
+  // Returns the first byte after a write of it whose data arrives after a fence.
+  char FenceDuringWrite() {
     RawStream write(client_.channel());
     const Ready ready = OpenWrite(write, MakeWriteRequest(file_, 1));
-    stream_->Send(WatchPages{file_});
-    EXPECT_TRUE(IsWatched());
+    EXPECT_TRUE(Run(watcher_->Call(FenceChangesRequest{file_})).ok());
     write.SendFragment(ready.grant.version, 0, "x");
     simulator_.RunFor(1s);
     return Read(0, 1).at(0);
@@ -119,14 +119,36 @@ TEST_F(SizeWatchTest, EachOverwriteWaitsForAPageWatcherUntilItIsSilent) {
 }
 
 TEST_F(SizeWatchTest, LateDataDoesNotReplaceTheBytesOfANewMapping) {
-  EXPECT_EQ(WatchPagesDuringWrite(), '0');
+  EXPECT_EQ(FenceDuringWrite(), '0');
 }
 
-// A known bug: see journal/bugs/late-write-replaces-mapped-stores.md.
 TEST_F(SizeWatchTest, LateDataDoesNotReplaceTheBytesOfAnEarlierMapping) {
   stream_->Send(WatchPages{file_});
   ASSERT_TRUE(IsWatched());
-  test::ExpectKnownFailure(WatchPagesDuringWrite(), /*failure=*/'x', /*success=*/'0');
+  EXPECT_EQ(FenceDuringWrite(), '0');
+}
+
+TEST_F(SizeWatchTest, AFenceWaitsForTheCommitOfALiveWrite) {
+  RawStream write(client_.channel());
+  const Ready ready = OpenWrite(write, MakeWriteRequest(file_, 1));
+  Task<Result<FenceChangesReply>> fence = watcher_->Call(FenceChangesRequest{file_});
+  fence.Start();
+  simulator_.RunFor(20ms);
+  ASSERT_FALSE(fence.is_done());
+  write.SendFragment(ready.grant.version, 0, "x");
+  while (!fence.is_done()) simulator_.RunFor(10us);
+  EXPECT_EQ(Read(0, 1), "x");
+}
+
+TEST_F(SizeWatchTest, AFenceReportsOnlyATruncateThatIsNotApplied) {
+  const auto get_version = [&] {
+    return Run(client_.Call(FenceChangesRequest{file_}))->truncate_version;
+  };
+  EXPECT_EQ(get_version(), 0);
+  const Version version = Run(client_.Call(TruncateVersionRequest{file_}))->version;
+  EXPECT_EQ(get_version(), version);
+  TruncateFile(5);
+  EXPECT_EQ(get_version(), 0);
 }
 
 TEST_F(SizeWatchTest, ADelayedWatcherExtendsTheTimeout) {

@@ -1,0 +1,459 @@
+#include "fuse/pages/mapped_pages.h"
+
+#include <algorithm>
+
+#include "base/run_on_executor.h"
+#include "client/extent_list.h"
+#include "fuse/pages/page_extents.h"
+#include "fuse/pages/page_writer.h"
+#include "protocol/size_watch_messages.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr std::size_t kMaxUpdateSize = 256 * kKiB;
+constexpr std::size_t kMaxUpdateCount = 16;  // For each change.
+constexpr Duration kDelayInterval = kNoticeTimeout / 5;
+
+}  // namespace
+
+MappedPages::MappedPages(ClusterLink& link, Executor& executor, FileNode& node)
+    : link_(link),
+      executor_(executor),
+      node_(node),
+      update_lock_(link.loop()),
+      copy_lock_(link.loop()),
+      state_changed_(link.loop()),
+      fence_(link, node) {
+  node.pages.SetUpdater(this);
+  node.backing.pages().SetUpdater(this);
+  node.backing.SetExtensionHandler([this] { return CompleteExtensions(); });
+}
+
+MappedPages::~MappedPages() {
+  tasks_.CancelAll();
+  node_.pages.SetUpdater(nullptr);
+  node_.backing.pages().SetUpdater(nullptr);
+}
+
+bool MappedPages::KeepsPages() const {
+  return node_.read_write_count != 0 && node_.backing.is_mapped() && node_.has_all_page_copies;
+}
+
+std::uint64_t MappedPages::GetTruncatedOffset(std::uint64_t size) const {
+  const bool cuts_last_page = size < copied_end_ || node_.pages.HasBackingRead({size, 1});
+  return cuts_last_page ? size : RoundToPages({0, size}).end();
+}
+
+Task<> MappedPages::PrepareFrontRead(KernelPages::Transfer& transfer) {
+  const Extent extent = transfer.extent;
+  has_front_pages_ = true;
+  transfer.is_mapped |= node_.read_write_count != 0 && node_.pages.HasBackingRead(extent);
+  if (transfer.is_mapped || node_.page_copies.ListPages(extent).empty()) co_return;
+  const std::uint64_t store_count = store_count_;
+  const auto is_in_use = [&] {
+    return update_lock_.IsLocked(extent) || copy_lock_.IsLocked(extent);
+  };
+  transfer.is_mapped = is_in_use();
+  const auto evict = [inode = node_.backing.GetInode(), extent] {
+    return inode.EvictUnusedPages(extent);
+  };
+  const bool is_evicted = co_await RunOnExecutor(link_.loop(), executor_, evict);
+  transfer.is_mapped |= !is_evicted || is_in_use() || store_count != store_count_;
+  if (!transfer.is_mapped) node_.page_copies.RemovePages(extent);
+}
+
+Task<Status> MappedPages::PrepareRead(Extent extent) {
+  if (node_.read_write_count == 0) co_return Status();
+  if (has_front_pages_) {
+    for (const auto& transfer : node_.pages.ListTransfers(extent)) transfer->is_mapped = true;
+    co_await node_.pages.DiscardIdleFront(extent);
+  }
+  co_return co_await fence_.PrepareRead(extent);
+}
+
+void MappedPages::RecordRead(std::uint64_t offset, MutableByteView pages, std::uint64_t size,
+                             MappingRegistry& registry) {
+  // A later writer's open drops these pages, so it needs no copy of them.
+  if (node_.read_write_count == 0) return;
+  registry_ = &registry;
+  if (!registration_) registration_ = registry.RegisterMount();
+  EvictCopies(pages.size());
+  // A running store may reach the new pages. Later changes wait for it, and are then applied.
+  ApplyRunningChanges(offset, pages.first(size), /*defers_stores=*/false);
+  node_.page_copies.RecordRead(offset, pages);
+  if (size != 0 && size < pages.size()) copied_end_ = 0;  // The last page is new.
+  copied_end_ = std::max(copied_end_, std::min(offset + size, node_.backing.kernel_size().size()));
+  for (const auto& update : updates_) {
+    if (!DoOverlap(update->extent, {offset, pages.size()})) continue;
+    update->read_extents.push_back({offset, pages.size()});
+    node_.page_copies.RecordUpdate(update->changes);
+  }
+}
+
+void MappedPages::EvictCopies(std::size_t added_size) {
+  node_.page_copies.EvictCopies(2 * added_size, [this](Extent page) {
+    return copy_lock_.IsLocked(page) || update_lock_.IsLocked(page);
+  });
+}
+
+void MappedPages::Clear() {
+  node_.page_copies.Clear();
+  registration_.reset();
+  loss_registration_.reset();
+  unchecked_read_count_.reset();
+  has_stores_ = false;
+  copied_end_ = 0;
+  extension_ = {};
+}
+
+Task<Status> MappedPages::WriteBack(KernelPages::Transfer& transfer, ByteView data) {
+  has_stores_ = true;
+  RecordPageLoss();
+  return WritePages(transfer, data);
+}
+
+Task<Status> MappedPages::WritePages(KernelPages::Transfer& transfer,
+                                     std::optional<ByteView> data) {
+  const Extent extent = transfer.extent;
+  PageCopies& copies = node_.page_copies;
+  const RangeLock::Guard guard = co_await copy_lock_.Acquire(RoundToPages(extent));
+  // The kernel may have taken `data` before an update, whose old bytes would then pass for stores.
+  if (std::ranges::any_of(copies.ListPages(extent),
+                          [&](std::uint64_t offset) { return copies.WasUpdated(offset); })) {
+    data.reset();
+  }
+  ByteVector kernel_bytes;
+  if (!data) {
+    SF_CO_ASSIGN_OR_RETURN(kernel_bytes, co_await ReadKernelBytes(extent));
+    data = kernel_bytes;
+  }
+  const WriteExtent pages{extent.offset, *data};
+  SF_CO_RETURN_IF_ERROR(co_await RestoreCopies(pages));
+  fence_.RecordChange(extent);
+  const Status status = co_await WriteChanges(link_, node_, pages, transfer);
+  const std::vector<WriteExtent> changes = copies.FindChanges(pages.offset, pages.data);
+  if (status.ok()) {
+    copies.RecordWrite(changes);
+    copied_end_ = std::max(copied_end_, pages.offset + pages.data.size());
+    fence_.RecordWriteBack({pages.offset, pages.data.size()});
+  } else {
+    copies.RecordFailedWrite(changes);
+  }
+  co_return status;
+}
+
+Task<std::optional<PageMap>> MappedPages::ReadKernelPages(Extent extent) {
+  return RunOnExecutor(link_.loop(), executor_, [inode = node_.backing.GetInode(), extent] {
+    return inode.ReadCachedPages(extent);
+  });
+}
+
+// Requires `copy_lock_`, so that no store begins.
+Task<Result<ByteVector>> MappedPages::ReadKernelBytes(Extent extent) {
+  const auto count_running_stores = [&] {
+    return std::ranges::count_if(updates_, [&](const auto& update) {
+      return !update->changes.empty() && DoOverlap(update->extent, extent);
+    });
+  };
+  std::optional<PageMap> pages;
+  // A store that has ended meanwhile may have followed the read.
+  for (std::ptrdiff_t count = -1; count != count_running_stores();) {
+    count = count_running_stores();
+    pages = co_await ReadKernelPages(extent);
+  }
+  ByteVector bytes;
+  for (std::uint64_t offset = extent.offset;
+       offset < extent.end() && offset == extent.offset + bytes.size(); offset += kPageSize) {
+    if (!pages || !pages->contains(offset))
+      co_return MakeError(EIO, "cannot read the mapped page at offset={} from the kernel", offset);
+    bytes.insert(bytes.end(), pages->at(offset).begin(), pages->at(offset).end());
+  }
+  ApplyRunningChanges(extent.offset, bytes, /*defers_stores=*/true);
+  co_return bytes;
+}
+
+void MappedPages::ApplyRunningChanges(std::uint64_t offset, MutableByteView bytes,
+                                      bool defers_stores) {
+  for (const auto& update : updates_) {
+    if (!DoOverlap(update->extent, {offset, bytes.size()})) continue;
+    for (const WriteExtent& change : update->changes) {
+      const std::uint64_t start = std::max(offset, change.offset);
+      const std::uint64_t end = std::min(offset + bytes.size(), client::GetEnd(change));
+      if (start >= end) continue;
+      const ByteView source = change.data.subspan(start - change.offset, end - start);
+      const MutableByteView target = bytes.subspan(start - offset, end - start);
+      if (defers_stores && !std::ranges::equal(source, target))
+        update->deferred_offsets.insert(start - start % kPageSize);
+      std::ranges::copy(source, target.begin());
+    }
+  }
+}
+
+Task<Status> MappedPages::RestoreCopies(WriteExtent pages) {
+  PageCopies& copies = node_.page_copies;
+  const Extent extent{pages.offset, pages.data.size()};
+  const auto is_evicted = [&](std::uint64_t offset) { return copies.IsEvicted(offset); };
+  if (std::ranges::none_of(copies.ListPages(extent), is_evicted)) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const ByteVector file_bytes, co_await ReadFileBytes(link_, node_, extent));
+  EvictCopies(extent.size);
+  for (const std::uint64_t offset : copies.ListPages(extent)) {
+    const std::size_t start = offset - extent.offset;
+    if (!is_evicted(offset) ||
+        copies.RestoreCopy(offset, GetPage(pages.data, start), GetPage(file_bytes, start))) {
+      continue;
+    }
+    // The next access reads the pages again.
+    tasks_.Spawn(node_.pages.Discard(extent));
+    co_return MakeError(EIO,
+                        "stores to the page at offset={} are interleaved with another write, and "
+                        "the mount has evicted its copy at max_total_size={}",
+                        offset, PageCopies::kMaxTotalSize);
+  }
+  co_return Status();
+}
+
+Task<> MappedPages::WaitForDeferredStores(Extent extent) {
+  const std::vector updates(updates_.begin(), updates_.end());
+  for (const auto& update : updates) {
+    while (!update->deferred_offsets.empty() && DoOverlap(update->extent, ResolveOpenEnd(extent)))
+      co_await state_changed_.Wait();
+  }
+}
+
+Task<> MappedPages::SecureStores() {
+  co_await WaitForDeferredStores({});
+  co_await fence_.WaitUntilFenced();
+  if (unchecked_read_count_ && *unchecked_read_count_ != CountUncheckedReads()) {
+    unchecked_read_count_.reset();
+    node_.RecordStoreFailure(MakeError(EIO,
+                                       "a mapping of file={} has lost its pages, and the mount "
+                                       "cannot inspect a read that may have filled them",
+                                       node_.id));
+  }
+}
+
+Task<> MappedPages::ApplyNotice(Extent extent, ServerId home, Callback on_delay) {
+  const auto end_change = fence_.BeginChange(extent);
+  if (!KeepsPages()) co_return co_await node_.pages.Discard(extent, std::move(on_delay));
+  const Promise<bool> done = StartUpdate(extent, home);
+  const auto forward_delay = [&on_delay] { on_delay(); };
+  if (has_front_pages_) co_await node_.pages.DiscardFront(extent, forward_delay);
+  // Such a write-back may be waiting for the writer.
+  const auto is_blocked = [](const KernelPages::TransferPtr& transfer) {
+    return transfer->deadline == TimePoint::min();
+  };
+  for (TimePoint delay_time = link_.loop().Now(); true;) {
+    co_await done.WaitUntil(link_.loop().Now() + kDelayInterval);
+    if (done.is_set()) co_return;
+    if (std::ranges::none_of(node_.pages.ListTransfers(extent), is_blocked)) {
+      delay_time = link_.loop().Now();
+      on_delay();
+    } else if (link_.loop().Now() > delay_time + kNoticeTimeout / 2) {
+      co_return co_await node_.pages.Discard(extent, std::move(on_delay));
+    }
+  }
+}
+
+void MappedPages::ApplyFailedWrite(Extent extent) {
+  if (node_.pages.may_be_cached()) tasks_.Spawn(UpdateAfterFence(extent));
+}
+
+Task<> MappedPages::UpdateAfterFence(Extent extent) {
+  // The caller may be in a destructor.
+  co_await YieldToLoop(link_.loop());
+  const Status status = co_await fence_.PrepareRead(extent);
+  Task<> update = status.ok() ? node_.pages.Update(extent) : node_.pages.Discard(extent);
+  co_await update;
+}
+
+Task<> MappedPages::UpdatePages(Extent extent) {
+  const auto end_change = fence_.BeginChange(extent);
+  const Promise<bool> done = StartUpdate(extent, std::nullopt);
+  co_await done.Wait();
+}
+
+// It outlasts a cancelled caller.
+Promise<bool> MappedPages::StartUpdate(Extent extent, std::optional<ServerId> home) {
+  Promise<bool> done(link_.loop());
+  tasks_.Spawn(RunUpdates(extent, home, done));
+  return done;
+}
+
+Task<> MappedPages::RunUpdates(Extent extent, std::optional<ServerId> home, Promise<bool> done) {
+  const std::vector<KernelPages::TransferPtr> transfers = node_.pages.ListTransfers(extent);
+  for (const KernelPages::TransferPtr& transfer : transfers) {
+    if (node_.pages.IsBackingRead(*transfer)) co_await node_.pages.WaitForRead(transfer);
+  }
+  std::vector<Extent> parts;
+  for (const std::uint64_t offset : node_.page_copies.ListPages(extent)) {
+    const Extent page{offset, kPageSize};
+    if (home && std::ranges::count(client::ListHomes(node_.layout, page), *home) == 0) continue;
+    if (parts.empty() || parts.back().end() != offset || parts.back().size >= kMaxUpdateSize)
+      parts.push_back({offset, 0});
+    parts.back().size += kPageSize;
+  }
+  const auto run_update = [&](std::size_t index) { return RunUpdate(parts[index]); };
+  co_await ForEachConcurrently(parts.size(), kMaxUpdateCount, run_update);
+  done.Set(true);
+}
+
+Task<> MappedPages::RunUpdate(Extent extent) {
+  const RangeLock::Guard guard = co_await update_lock_.Acquire(extent);
+  const auto overlaps = [extent](Extent other) { return DoOverlap(extent, other); };
+  Outcome outcome = Outcome::kDiscarded;
+  while (outcome == Outcome::kDiscarded) {
+    while (std::ranges::any_of(discards_, overlaps)) co_await state_changed_.Wait();
+    if (!node_.pages.may_be_cached()) co_return;
+    outcome = co_await TryUpdate(extent);
+  }
+  if (outcome == Outcome::kFailed) co_await node_.pages.Discard(extent);
+}
+
+Task<MappedPages::Outcome> MappedPages::TryUpdate(Extent extent) {
+  const auto update = std::make_shared<Update>(Update{extent});
+  const ScopeExit end_update([&, entry = updates_.insert(updates_.end(), update)] {
+    update->deferred_offsets.clear();
+    updates_.erase(entry);
+    state_changed_.NotifyAll();
+  });
+  const Outcome outcome = co_await ComputeChanges(*update);
+  if (update->changes.empty()) co_return outcome;
+  ++store_count_;
+  const auto store = [inode = node_.backing.GetInode(), update] {
+    return std::ranges::all_of(update->changes, [&](const WriteExtent& change) {
+      return inode.StoreBytes(change.offset, change.data);
+    });
+  };
+  const bool is_stored = co_await RunOnExecutor(link_.loop(), executor_, store);
+  const std::uint64_t end = client::GetEnd(update->changes.back());
+  update->changes.clear();
+  // A store caches an absent page.
+  node_.pages.RecordRead();
+  node_.backing.pages().RecordRead();
+  const bool is_current = is_stored && !update->is_discarded;
+  KernelSize& kernel_size = node_.backing.kernel_size();
+  // The store may have undone a concurrent truncate of the inode.
+  const bool is_truncated = end > kernel_size.size();
+  for (const std::uint64_t offset : update->deferred_offsets) {
+    const auto transfer =
+        std::make_shared<KernelPages::Transfer>(KernelPages::Transfer{{offset, kPageSize}});
+    const auto end_transfer = node_.pages.BeginTransfer(transfer);
+    const Status status = co_await WritePages(*transfer, std::nullopt);
+    if (!status.ok()) node_.RecordStoreFailure(status);
+  }
+  if (is_truncated) co_await kernel_size.RefreshAttributes();
+  co_return is_current && !is_truncated ? Outcome::kUpdated : Outcome::kFailed;
+}
+
+Task<MappedPages::Outcome> MappedPages::ComputeChanges(Update& update) {
+  PageCopies& copies = node_.page_copies;
+  const KernelSize& kernel_size = node_.backing.kernel_size();
+  const auto limit_to_inode = [&](Extent range) {
+    return Extent{range.offset,
+                  std::clamp(kernel_size.size(), range.offset, range.end()) - range.offset};
+  };
+  const auto is_evicted = [&](std::uint64_t offset) { return copies.IsEvicted(offset); };
+  const RangeLock::Guard guard = co_await copy_lock_.Acquire(update.extent);
+  Extent extent = limit_to_inode(update.extent);
+  if (extent.size == 0) co_return Outcome::kUpdated;
+  Result<ByteVector> file_bytes = co_await ReadFileBytes(link_, node_, extent);
+  std::optional<PageMap> kernel_pages = PageMap();
+  if (std::ranges::any_of(copies.ListPages(extent), is_evicted))
+    kernel_pages = co_await ReadKernelPages(extent);
+  if (!file_bytes.ok() || !kernel_pages || !KeepsPages()) co_return Outcome::kFailed;
+  if (update.is_discarded) co_return Outcome::kDiscarded;
+  update.file_bytes = std::move(*file_bytes);
+  extent = limit_to_inode({extent.offset, update.file_bytes.size()});
+  update.file_bytes.resize(extent.size);
+  EvictCopies(extent.size);
+  std::vector<WriteExtent> changes;
+  for (const std::uint64_t offset : copies.ListPages(extent)) {
+    const Extent page{offset, kPageSize};
+    const auto overlaps = [page](Extent other) { return DoOverlap(page, other); };
+    // Such a read has begun, or is repeated, after the change.
+    if (node_.pages.HasBackingRead(page) || std::ranges::any_of(update.read_extents, overlaps))
+      continue;
+    const ByteView bytes = GetPage(update.file_bytes, offset - extent.offset);
+    if (is_evicted(offset)) {
+      if (!kernel_pages->contains(offset)) continue;
+      if (!copies.RestoreCopy(offset, kernel_pages->at(offset), bytes)) co_return Outcome::kFailed;
+    }
+    // The bytes of a failed write-back cannot be told from those of the change.
+    if (copies.HasFailedWrite(offset)) co_return Outcome::kFailed;
+    std::ranges::copy(copies.FindChanges(offset, bytes), std::back_inserter(changes));
+  }
+  update.changes = std::move(changes);
+  copies.RecordUpdate(update.changes);
+  copied_end_ = std::max(copied_end_, extent.end());
+  co_return Outcome::kUpdated;
+}
+
+Task<> MappedPages::ExtendPages(Extent extent) {
+  const std::uint64_t size = node_.backing.kernel_size().size();
+  if (size > extent.offset) {
+    extension_ = GetSpanningExtent(extension_, extent);
+  } else if (size < copied_end_) {
+    // The kernel has zeroed the rest of the last page for a truncate, unlike its copy.
+    co_await node_.backing.pages().Discard({size, 0});
+    if (node_.backing.kernel_size().size() == size) copied_end_ = size;
+  } else {
+    const std::uint64_t page_end = std::min(RoundToPages({0, extent.offset}).end(), extent.end());
+    extension_ = GetSpanningExtent(extension_, {extent.offset, page_end - extent.offset});
+    // A short reply may have left pages of zeros past the size, where no read can pin them.
+    if (page_end < extent.end() &&
+        !node_.page_copies.ListPages({page_end, extent.end() - page_end}).empty())
+      co_await node_.backing.pages().Discard({page_end, 0});
+  }
+}
+
+Task<> MappedPages::CompleteExtensions() {
+  const Extent extension = extension_;
+  if (extension.size == 0) co_return;
+  const std::uint64_t size = node_.backing.kernel_size().size();
+  co_await node_.pages.Update(extension);
+  if (extension_ == extension && size >= extension.end()) extension_ = {};
+}
+
+Task<std::shared_ptr<const void>> MappedPages::BeginDiscard(Extent extent) {
+  const auto entry = discards_.insert(discards_.end(), extent);
+  std::shared_ptr<const void> exclusion(this, [this, entry](const void* /*pages*/) {
+    discards_.erase(entry);
+    state_changed_.NotifyAll();
+  });
+  const auto is_storing = [extent](const auto& update) {
+    return DoOverlap(update->extent, extent) &&
+           (!update->changes.empty() || !update->deferred_offsets.empty());
+  };
+  const auto mark_updates = [&](bool marks_storing) {
+    for (const auto& update : updates_)
+      update->is_discarded |=
+          DoOverlap(update->extent, extent) && (marks_storing || !is_storing(update));
+  };
+  mark_updates(/*marks_storing=*/false);
+  // A store may be waiting for a silent server, behind the write-back of its page.
+  const TimePoint deadline = link_.loop().Now() + kDelayInterval;
+  while (std::ranges::any_of(updates_, is_storing) && link_.loop().Now() < deadline)
+    co_await state_changed_.WaitUntil(deadline);
+  mark_updates(/*marks_storing=*/true);
+  co_return exclusion;
+}
+
+std::shared_ptr<const void> MappedPages::BeginPageLoss() {
+  if (!KeepsPages() || node_.last_known_size == 0) return nullptr;
+  ++loss_count_;
+  RecordPageLoss();
+  return {this, [this](const void* /*pages*/) {
+            if (--loss_count_ == 0) loss_.reset();
+          }};
+}
+
+// A pin makes its page dirty, so a write-back precedes the drop of a pinned page.
+void MappedPages::RecordPageLoss() {
+  if (loss_count_ == 0 || !has_stores_ || loss_) return;
+  loss_.emplace();
+  if (!loss_registration_ && registry_ != nullptr) loss_registration_ = registry_->RegisterLoss();
+  if (!unchecked_read_count_) unchecked_read_count_ = CountUncheckedReads();
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <set>
+
+#include "fuse/cluster_link.h"
+#include "fuse/pages/kernel_pages.h"
+#include "fuse/pages/mapping_registry.h"
+#include "fuse/pages/page_drops.h"
+#include "fuse/pages/page_fence.h"
+#include "fuse/pages/range_lock.h"
+
+namespace stripeflow::mount {
+
+class FileNode;
+
+// The pages of a backing inode while its file is open for reading and writing. A direct read of any
+// file system may have pinned them, and would lose its bytes if they were dropped. So a change of
+// the file is stored into them, byte by byte (specs/page_update.pml). They are dropped only past a
+// truncate, or if the mount cannot keep them current.
+class MappedPages final : public KernelPages::Updater {
+ public:
+  // `node` owns this object, and has constructed its pages and its backing file.
+  MappedPages(ClusterLink& link, Executor& executor, FileNode& node);
+  MappedPages(const MappedPages&) = delete;
+  MappedPages& operator=(const MappedPages&) = delete;
+  ~MappedPages() override;
+
+  // Await it before a read for the front inode. Sets `transfer.is_mapped` if a mapping may store to
+  // one of its pages, now or later.
+  Task<> PrepareFrontRead(KernelPages::Transfer& transfer);
+  // Await it before each attempt to read pages for the backing inode.
+  Task<Status> PrepareRead(Extent extent);
+  // Call it directly before the reply, which has the first `size` bytes of `pages`. It may change
+  // them.
+  void RecordRead(std::uint64_t offset, MutableByteView pages, std::uint64_t size,
+                  MappingRegistry& registry);
+  // Stores what a program has changed in `data`, the kernel's bytes of `transfer`.
+  Task<Status> WriteBack(KernelPages::Transfer& transfer, ByteView data);
+  // Makes both inodes show another connection's write to the bytes of `home` in `extent`.
+  // `on_delay` is called periodically while the writer should keep waiting.
+  Task<> ApplyNotice(Extent extent, ServerId home, Callback on_delay);
+  // The same for a failed write of this shard's connections, which causes no notice.
+  void ApplyFailedWrite(Extent extent);
+
+  // A write-back leaves out the bytes that an update is storing. This waits until they are written.
+  Task<> WaitForDeferredStores(Extent extent);
+  // Waits until no earlier failed change can replace the stores that were written back. A failure
+  // is in FileNode::store_failure.
+  Task<> SecureStores();
+  // Call it when the last handle for reading and writing is closed.
+  void Clear();
+
+  bool KeepsPages() const override;
+  std::uint64_t GetTruncatedOffset(std::uint64_t size) const override;
+  Task<> UpdatePages(Extent extent) override;
+  Task<> ExtendPages(Extent extent) override;
+  Task<std::shared_ptr<const void>> BeginDiscard(Extent extent) override;
+  std::shared_ptr<const void> BeginPageLoss() override;
+
+ private:
+  // One attempt to give consecutive pages the file's bytes.
+  struct Update {
+    Extent extent;
+    ByteVector file_bytes;
+    std::vector<WriteExtent> changes;  // Each within a page, while the kernel stores them.
+    std::vector<Extent> read_extents;  // Pages that the kernel has read again since the start.
+    std::set<std::uint64_t> deferred_offsets;  // Of pages whose write-back has left out `changes`.
+    bool is_discarded = false;                 // A discard has begun before the end of the stores.
+  };
+  enum class Outcome : std::uint8_t { kUpdated, kDiscarded, kFailed };
+
+  Promise<bool> StartUpdate(Extent extent, std::optional<ServerId> home);
+  Task<> RunUpdates(Extent extent, std::optional<ServerId> home, Promise<bool> done);
+  Task<> RunUpdate(Extent extent);
+  Task<Outcome> TryUpdate(Extent extent);
+  // Sets the `changes` of `update`, and applies them to the copies.
+  Task<Outcome> ComputeChanges(Update& update);
+  Task<> UpdateAfterFence(Extent extent);
+  Task<> CompleteExtensions();
+
+  // Without `data`, it takes the bytes from the kernel.
+  Task<Status> WritePages(KernelPages::Transfer& transfer, std::optional<ByteView> data);
+  Task<Result<ByteVector>> ReadKernelBytes(Extent extent);
+  Task<std::optional<PageMap>> ReadKernelPages(Extent extent);
+  Task<Status> RestoreCopies(WriteExtent pages);
+  // Gives `bytes` the changes that updates are storing. If `defers_stores`, those that differed are
+  // checked again afterwards.
+  void ApplyRunningChanges(std::uint64_t offset, MutableByteView bytes, bool defers_stores);
+  void EvictCopies(std::size_t added_size);
+  void RecordPageLoss();
+
+  ClusterLink& link_;
+  Executor& executor_;
+  FileNode& node_;
+  MappingRegistry* registry_ = nullptr;
+  MappingRegistry::Registration registration_;
+  MappingRegistry::Registration loss_registration_;
+  bool has_front_pages_ = false;
+  bool has_stores_ = false;
+  std::uint64_t store_count_ = 0;  // Of the updates that have begun to store.
+  std::uint64_t copied_end_ = 0;   // The last page's copy has only zeros from here on.
+  Extent extension_;               // Cached pages may lack these bytes.
+  std::size_t loss_count_ = 0;     // Of the results of BeginPageLoss.
+  std::optional<PageLoss> loss_;
+  // CountUncheckedReads before the first PageLoss that is not reported.
+  std::optional<std::uint64_t> unchecked_read_count_;
+  RangeLock update_lock_;
+  // Held from a comparison with the copies until they are current. The kernel locks a page while it
+  // waits for its write-back, so no holder may store into one.
+  RangeLock copy_lock_;
+  std::list<std::shared_ptr<Update>> updates_;
+  std::list<Extent> discards_;
+  Condition state_changed_;
+  PageFence fence_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow::mount
