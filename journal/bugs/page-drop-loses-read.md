@@ -25,4 +25,3 @@ Without ptrace access, a read in progress fails with `EIO`. One that arrives lat
 **Cost.** The first read of each thread after a drop opens two files in `/proc`. Not measured. No signal ends the store.
 
 **Test.** `PausedServerMappingTest.AReadIntoAMappingSurvivesTheLossOfItsPages`. `ReadIntoMappingTest` covers each interface. `UntracedMappingTest.AReadFailsAfterTheLossOfItsPages` covers the error.
-`linked_read_beside_read_into_mapping_fails.py` expects the `EAGAIN` that reaches the program if the read is linked to an operation of a worker thread.
