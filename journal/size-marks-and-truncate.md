@@ -92,5 +92,4 @@ still extend the file and need both commits, and the others cannot overtake them
 
 A truncate costs one more round trip to its servers.
 
-A file keeps each truncate that no later one undercuts. A program that appends and truncates to the
-new size in a loop adds one entry for each iteration, until it truncates to a smaller size.
+A file keeps each truncate that [may hide data](bugs/growing-truncates-have-no-bound.md) and that no later one undercuts.

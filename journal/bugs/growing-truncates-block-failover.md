@@ -9,8 +9,7 @@ never rebuilt.
 quadratic time.
 
 **Fix.** Listings return the truncates in pages, the copying leaves them out, and a merge uses binary search. The list
-itself still grows until a smaller truncate replaces its entries: each may hide the bytes of a failed write, which no
-single server can rule out.
+itself was [bounded later](growing-truncates-have-no-bound.md).
 
 **Cost.** None.
 

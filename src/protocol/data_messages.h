@@ -82,8 +82,9 @@ struct WriteRequest {
   // Unless 0, it is logged like `mark`. For a write without parity that may send no MarkRequest.
   std::int64_t write_time_ns = 0;
   bool has_version = false;  // The fragments will not use the version of this flow's Ready.
+  std::uint64_t end_offset = kMaxFileSize;  // See VersionRequest.
   SF_FIELDS(file, chunk_count, byte_count, timeout_ms, age_us, is_parity, mark, allows_bypass,
-            write_time_ns, has_version)
+            write_time_ns, has_version, end_offset)
 };
 
 // A home remembers the buffered writes of a file for this long after the latest, whose mount may
@@ -185,7 +186,9 @@ struct VersionRequest {
   static constexpr MessageType kType = 25;
   using Reply = VersionGrant;
   FileId file = 0;
-  SF_FIELDS(file)
+  // No byte past this offset of the file will be written with the version.
+  std::uint64_t end_offset = kMaxFileSize;
+  SF_FIELDS(file, end_offset)
 };
 
 struct BufferedGrant {
@@ -211,7 +214,10 @@ struct TruncateGrant {
   Version version = 0;
   // An upper bound of the versions that writes of the file have received.
   Version last_write_version = 0;
-  SF_FIELDS(version, last_write_version)
+  // These two are set only for a request with `size`. See Truncate::hides_nothing.
+  bool hides_nothing = false;
+  std::uint32_t smaller_truncate_count = 0;  // Those that the server would keep beside this one.
+  SF_FIELDS(version, last_write_version, hides_nothing, smaller_truncate_count)
 };
 
 // Takes a truncate's version.
@@ -221,7 +227,9 @@ struct TruncateVersionRequest {
   FileId file = 0;
   // For this time, at most kMaxWriteHoldMs, writes of the file get EBUSY instead of a version.
   std::uint32_t write_hold_ms = 0;
-  SF_FIELDS(file, write_hold_ms)
+  std::optional<std::uint64_t> size;  // Unset in the second round.
+  Revision expected_revision = 0;     // As in TruncateRequest.
+  SF_FIELDS(file, write_hold_ms, size, expected_revision)
 };
 
 // One for each home, and a second one for the home of a write's last byte.

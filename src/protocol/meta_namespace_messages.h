@@ -255,9 +255,10 @@ struct TruncateRequest {
   SessionId lock_session = 0;
   std::uint32_t uid = 0;          // The user for whose share of etcd the call counts.
   std::int64_t call_time_ns = 0;  // From the caller's FileClock.
+  bool hides_nothing = false;     // Whether every server has said so with its version.
   RequestId request_id;
   SF_FIELDS(file, expected_revision, size, versions, expected_fence_revision, lock_session, uid,
-            call_time_ns, request_id)
+            hides_nothing, call_time_ns, request_id)
 };
 
 struct DirectoryEntry {

@@ -21,18 +21,6 @@ class KnownFailoverIssueTest : public FailoverTest {
   }
 };
 
-TEST_F(KnownFailoverIssueTest, ListOfGrowingTruncatesIsBounded) {
-  constexpr std::size_t kTruncateCount = 300;
-  Start(kNeverRebuilds);
-  for (std::size_t index = 1; index <= kTruncateCount; ++index) {
-    SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, kFileSize + index, 1min)));
-  }
-  scenario_->RunFor(4 * config_.version_lifetime);
-  const std::size_t stored_count =
-      scenario_->Run(GetServer(0).store()->GetFileState(file_->id()))->truncates.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stored_count, kTruncateCount), "stored_count");
-}
-
 TEST_F(KnownFailoverIssueTest, HungDiskDelaysNoWriteToAnotherServer) {
   config_.lease_duration = 30s;
   Start(kNeverRebuilds);

@@ -84,8 +84,8 @@ Task<Result<Incarnation>> FetchIncarnation(Call& call, ServerId server, RetryPol
   }
 }
 
-Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home) {
-  return CallServer(call, home, "version request", VersionRequest{call.file()});
+Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home, std::uint64_t end_offset) {
+  return CallServer(call, home, "version request", VersionRequest{call.file(), end_offset});
 }
 
 }  // namespace stripeflow::client

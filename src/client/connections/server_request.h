@@ -67,7 +67,7 @@ Task<Result<typename Message::Reply>> CallServer(Call& call, ServerId server, co
 Task<Result<Incarnation>> FetchIncarnation(Call& call, ServerId server,
                                            RetryPolicy policy = RetryPolicy::kAlways);
 
-// Takes a version from `home` without a flow.
-Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home);
+// Takes a version from `home` without a flow, for bytes below the file offset `end_offset`.
+Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home, std::uint64_t end_offset);
 
 }  // namespace stripeflow::client

@@ -219,7 +219,7 @@ Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size, std::uint3
                           .lock_session = call.lock_session(),
                           .uid = uid};
   for (std::uint32_t write_hold_ms = 0;;) {
-    SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call, write_hold_ms));
+    SF_CO_RETURN_IF_ERROR(co_await FetchTruncateVersions(call, request, write_hold_ms));
     SF_CO_RETURN_IF_ERROR(call.CheckFence());
     request.call_time_ns = call.IssueFileTime();
     SF_CO_ASSIGN_OR_RETURN(const TruncateReply reply, co_await meta.Call(request, call.deadline()));
@@ -309,7 +309,8 @@ Task<Status> RunExtend(Call& call, std::uint64_t size) {
   if (size == 0) co_return Status();
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   SizeMark mark{.home = call.layout().servers[call.layout().GetStripeIndex(size - 1)], .end = size};
-  SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant, co_await FetchVersion(call, mark.home));
+  SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant,
+                         co_await FetchVersion(call, mark.home, /*end_offset=*/0));
   SF_CO_RETURN_IF_ERROR(call.CheckFence());
   mark.version = grant.mark_version;
   co_return co_await WriteSizeMark(call, mark);

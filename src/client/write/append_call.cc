@@ -14,8 +14,8 @@
 namespace stripeflow::client {
 namespace {
 
-Task<Status> FetchGrant(Call& call, ServerId home, GrantMap& grants) {
-  SF_CO_ASSIGN_OR_RETURN(grants[home], co_await FetchVersion(call, home));
+Task<Status> FetchGrant(Call& call, ServerId home, std::uint64_t end_offset, GrantMap& grants) {
+  SF_CO_ASSIGN_OR_RETURN(grants[home], co_await FetchVersion(call, home, end_offset));
   co_return Status();
 }
 
@@ -23,7 +23,7 @@ Task<Result<GrantMap>> FetchGrants(Call& call, Extent extent) {
   GrantMap grants;
   TaskGroup fetches(call.loop());
   for (const ServerId home : ListHomes(call.layout(), extent)) {
-    fetches.Spawn(FetchGrant(call, home, grants));
+    fetches.Spawn(FetchGrant(call, home, extent.end(), grants));
   }
   SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
   co_return grants;

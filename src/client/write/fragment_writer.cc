@@ -16,7 +16,8 @@ class FragmentFlow final : public WriteFlow {
   Task<Result<WriteAck>> Run(bool allows_bypass) {
     WriteRequest message{.chunk_count = static_cast<std::uint32_t>(fragments_.size()),
                          .allows_bypass = allows_bypass,
-                         .has_version = share_ == nullptr || share_->grant.has_value()};
+                         .has_version = share_ == nullptr || share_->grant.has_value(),
+                         .end_offset = share_ != nullptr ? share_->end_offset : 0};
     for (const PendingFragment& fragment : fragments_) {
       message.byte_count += fragment.member.fragment.GetSize();
     }

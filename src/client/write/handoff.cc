@@ -108,7 +108,8 @@ Task<Status> CommitLocations(WriteSlice& slice, std::span<PendingFragment> fragm
 Task<Status> HandOffShare(WriteSlice& slice, PendingShare& share) {
   share.mark_end.reset();
   if (!share.grant) {
-    SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant, co_await FetchVersion(slice.call, share.home));
+    SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant,
+                           co_await FetchVersion(slice.call, share.home, share.end_offset));
     share.AcceptGrant(grant);
   }
   TaskGroup transfers(slice.call.loop());
@@ -127,7 +128,8 @@ Task<Status> HandOffShare(WriteSlice& slice, PendingShare& share) {
 Task<Status> WriteForActingOwner(WriteSlice& slice, std::span<PendingFragment> fragments,
                                  PendingShare* share) {
   SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant,
-                         co_await FetchVersion(slice.call, fragments[0].member.fragment.home));
+                         co_await FetchVersion(slice.call, fragments[0].member.fragment.home,
+                                               share != nullptr ? share->end_offset : 0));
   if (share != nullptr) share->AcceptGrant(grant);
   TaskGroup transfers(slice.call.loop());
   for (PendingFragment& fragment : fragments)

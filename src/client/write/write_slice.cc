@@ -105,6 +105,8 @@ void WriteSlice::AddShare(Share<WriteExtent>& source, std::size_t max_chunk_coun
     fragment.buffers = std::move(part.buffers);
     share.size += part.size;
   }
+  const std::uint64_t local_end = share.fragments.back().member.fragment.extents.back().end();
+  share.end_offset = call.layout().ToFileOffset(source.stripe_index(), local_end - 1) + 1;
   size += share.size;
   shares.push_back(std::move(share));
 }

@@ -50,6 +50,7 @@ struct PendingShare {
 
   ServerId home = 0;
   std::uint64_t size = 0;
+  std::uint64_t end_offset = 0;  // In the file.
   std::vector<PendingFragment> fragments;
   std::optional<VersionGrant> grant;
   // Set if the share's flow is the whole write, without parity, and so carries its size mark.

@@ -12,13 +12,17 @@ class EventFilter {
  public:
   void AddEvent(std::string key, const EventRecord& event) {
     std::vector<KeptTruncate>& kept = truncates_[event.file];
-    while (!kept.empty() && (!event.truncate || kept.back().size >= event.truncate->size)) {
+    const auto is_replaced = [&](const KeptTruncate& earlier) {
+      return !event.truncate || earlier.hides_nothing ||
+             (!event.truncate->hides_nothing && earlier.size >= event.truncate->size);
+    };
+    while (!kept.empty() && is_replaced(kept.back())) {
       dropped_.push_back({std::move(kept.back().key)});
       kept.pop_back();
       --kept_count_;
     }
     if (event.truncate) {
-      kept.push_back({std::move(key), event.truncate->size});
+      kept.push_back({std::move(key), event.truncate->size, event.truncate->hides_nothing});
       ++kept_count_;
     } else {
       dropped_.push_back({std::move(key)});
@@ -34,9 +38,10 @@ class EventFilter {
   struct KeptTruncate {
     std::string key;
     std::uint64_t size = 0;
+    bool hides_nothing = false;
   };
 
-  std::map<FileId, std::vector<KeptTruncate>> truncates_;  // The sizes increase.
+  std::map<FileId, std::vector<KeptTruncate>> truncates_;  // As in FileState.
   std::vector<KeyRange> dropped_;
   std::size_t kept_count_ = 0;
 };

@@ -44,7 +44,7 @@ Result<Truncate> MakeTruncate(const Layout& layout, const TruncateRequest& reque
     return MakeError(EINVAL, "version_count={} differs from server_count={}",
                      request.versions.size(), layout.servers.size());
   }
-  Truncate truncate{.size = request.size};
+  Truncate truncate{.size = request.size, .hides_nothing = request.hides_nothing};
   for (std::uint32_t index = 0; index < layout.servers.size(); ++index) {
     truncate.boundaries.push_back(
         {layout.servers[index], request.versions[index], layout.GetLocalSize(index, request.size)});

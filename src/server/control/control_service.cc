@@ -50,7 +50,8 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
 
 Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest request,
                                                              std::uint64_t session_id) {
-  SF_CO_ASSIGN_OR_RETURN(VersionGrant grant, context_.versions.GrantWriteVersion(request.file));
+  SF_CO_ASSIGN_OR_RETURN(VersionGrant grant,
+                         context_.versions.GrantWriteVersion(request.file, request.end_offset));
   // An end offset of 0 delays no append, but a replacement of mapped pages gives way.
   if (context_.versions.MayReceiveBufferedWrite(request.file, session_id)) {
     grant.buffered_end_offset = grant.buffered_end_offset.value_or(0);
@@ -74,7 +75,21 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
     co_return MakeError(EINVAL, "write_hold_ms={} exceeds {}", request.write_hold_ms,
                         kMaxWriteHoldMs);
   }
-  co_return context_.versions.GrantTruncateVersion(request.file, request.write_hold_ms * 1ms);
+  const Duration write_hold = request.write_hold_ms * 1ms;
+  if (!request.size) co_return context_.versions.GrantTruncateVersion(request.file, write_hold);
+  // Until then, the state may lack a damage mark.
+  const bool is_caught_up = context_.redundancy.IsCaughtUp();
+  SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(request.file));
+  TruncateGrant grant = context_.versions.GrantTruncateVersion(request.file, write_hold);
+  grant.smaller_truncate_count = std::ranges::count_if(state.truncates, [&](const Truncate& kept) {
+    return !kept.hides_nothing && kept.size < *request.size;
+  });
+  // A later revision than the expected one may be that of a truncate that a restored etcd lacks.
+  grant.hides_nothing = is_caught_up && state.GetTruncateRevision() <= request.expected_revision &&
+                        context_.versions.ComputeDataEnd(request.file, context_.server_id,
+                                                         std::move(state)) <= *request.size;
+  SF_CO_RETURN_IF_ERROR(context_.lease.Check());
+  co_return grant;
 }
 
 Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint64_t session_id) {

@@ -28,10 +28,13 @@ VersionAuthority::VersionAuthority(const Clock& clock, Incarnation incarnation, 
   samples_.push_back({clock_.Now(), last_version_ + 1});
 }
 
-Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file, bool ends_exclusion) {
+Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file, std::uint64_t end_offset,
+                                                         bool ends_exclusion) {
   SF_RETURN_IF_ERROR(CheckNoWriteHold(file));
   if (const auto entry = truncated_files_.find(file); entry != truncated_files_.end()) {
     entry->second.last_write_version = last_version_ + 1;
+    entry->second.write_ends.AddWrite(last_version_ + 1, end_offset,
+                                      entry->second.last_truncate_version);
   }
   const VersionGrant grant{IssueVersion(), mark_versions_[file % kTruncateTableSize],
                            GetBufferedEndOffset(file)};
@@ -45,7 +48,8 @@ Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file, bool ends_
 
 Result<BufferedGrant> VersionAuthority::GrantBufferedVersion(FileId file, std::uint64_t session_id,
                                                              std::uint64_t end_offset) {
-  SF_ASSIGN_OR_RETURN(const VersionGrant grant, GrantWriteVersion(file, /*ends_exclusion=*/false));
+  SF_ASSIGN_OR_RETURN(const VersionGrant grant,
+                      GrantWriteVersion(file, end_offset, /*ends_exclusion=*/false));
   const auto [entry, is_new] = buffered_files_.try_emplace(file);
   if (is_new) {
     if (const auto evicted = QueueForEviction(file, buffered_files_, buffered_eviction_queue_,
@@ -110,8 +114,24 @@ TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write
   }
   TruncatedFile& state = TrackTruncatedFile(file);
   state.write_hold_end = std::max(state.write_hold_end, clock_.Now() + write_hold);
-  mark_versions_[file % kTruncateTableSize] = state.truncate_version = IssueVersion();
+  mark_versions_[file % kTruncateTableSize] = state.truncate_version = state.last_truncate_version =
+      IssueVersion();
   return {last_version_, state.last_write_version};
+}
+
+std::uint64_t VersionAuthority::ComputeDataEnd(FileId file, ServerId home, FileState state) {
+  std::erase_if(state.truncates, [](const Truncate& truncate) { return truncate.hides_nothing; });
+  const auto entry = truncated_files_.find(file);
+  // The first truncate after a damage mark bounds the damaged range.
+  if (entry == truncated_files_.end() || state.truncates.empty() || state.IsSizeDamaged()) {
+    return kMaxFileSize;
+  }
+  const Truncate& base = state.truncates.back();
+  const auto boundary = std::ranges::find(base.boundaries, home, &TruncateBoundary::server);
+  if (boundary == base.boundaries.end()) return kMaxFileSize;
+  WriteEnds& write_ends = entry->second.write_ends;
+  write_ends.ForgetThrough(boundary->version);
+  return std::max(base.size, write_ends.GetEndAfter(boundary->version));
 }
 
 Status VersionAuthority::CheckNoWriteHold(FileId file) const {
@@ -142,7 +162,7 @@ bool VersionAuthority::MayHaveHandedOff(FileId file) const {
 VersionAuthority::TruncatedFile& VersionAuthority::TrackTruncatedFile(FileId file) {
   // Any earlier version may have gone to a write of a file that was not tracked.
   const auto [entry, is_new] =
-      truncated_files_.try_emplace(file, TruncatedFile{.last_write_version = last_version_});
+      truncated_files_.try_emplace(file, TruncatedFile{last_version_, WriteEnds(last_version_)});
   if (is_new) QueueForEviction(file, truncated_files_, eviction_queue_, kMaxTruncatedFileCount);
   return entry->second;
 }

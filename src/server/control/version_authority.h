@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "protocol/data_messages.h"
+#include "server/control/write_ends.h"
 
 namespace stripeflow {
 
@@ -19,8 +20,10 @@ class VersionAuthority {
 
   // Each returns a version above all earlier ones. GrantWriteVersion returns EBUSY instead during
   // the `write_hold` of a truncate of the same file, and so does GrantBufferedVersion. A version
-  // that unbuffered data may use must have `ends_exclusion`: see BufferedGrant.
-  Result<VersionGrant> GrantWriteVersion(FileId file, bool ends_exclusion = true);
+  // that unbuffered data may use must have `ends_exclusion`: see BufferedGrant. No byte with the
+  // version lies past the file offset `end_offset`.
+  Result<VersionGrant> GrantWriteVersion(FileId file, std::uint64_t end_offset = kMaxFileSize,
+                                         bool ends_exclusion = true);
   Result<BufferedGrant> GrantBufferedVersion(FileId file, std::uint64_t session_id,
                                              std::uint64_t end_offset);
   // See VersionGrant::buffered_end_offset.
@@ -30,6 +33,9 @@ class VersionAuthority {
   bool MayReceiveBufferedWrite(FileId file, std::uint64_t session_id) const;
   void ReleaseBufferedVersion(FileId file, Version version);
   TruncateGrant GrantTruncateVersion(FileId file, Duration write_hold);
+  // Returns a file offset past which the truncates of `state` hide all bytes that `home`, this
+  // server, has granted versions for. Their data may not have arrived yet.
+  std::uint64_t ComputeDataEnd(FileId file, ServerId home, FileState state);
   // Returns EBUSY during that `write_hold`.
   Status CheckNoWriteHold(FileId file) const;
   // Returns an upper bound of the versions of the file's truncates that may still commit, or 0.
@@ -61,6 +67,8 @@ class VersionAuthority {
   };
   struct TruncatedFile {
     Version last_write_version = 0;
+    WriteEnds write_ends;
+    Version last_truncate_version = 0;
     TimePoint write_hold_end;
     Version truncate_version = 0;
   };
@@ -76,8 +84,8 @@ class VersionAuthority {
   static constexpr std::size_t kMaxBufferedFileCount = 65536;
   // A collision only makes marks merge less often.
   static constexpr std::size_t kTruncateTableSize = 4093;
-  // An eviction can only make a truncate take its versions again.
-  static constexpr std::size_t kMaxTruncatedFileCount = 16384;
+  // An eviction can only make a truncate take its versions again, or stay in the file's state.
+  static constexpr std::size_t kMaxTruncatedFileCount = 65536;
 
   TruncatedFile& TrackTruncatedFile(FileId file);
 

@@ -87,12 +87,13 @@ class WindowAssembler {
       }
     }
     const std::vector<Truncate>& truncates = snapshot_.state.truncates;
-    const auto past_call =
-        std::ranges::lower_bound(truncates, window_.call_end, {}, &Truncate::size);
+    const auto overlapping =
+        std::find_if(truncates.rbegin(), truncates.rend(),
+                     [this](const Truncate& truncate) { return truncate.size < window_.call_end; });
     for (LoadedChunk& chunk : chunks_) {
       chunk.message.truncate_revision = snapshot_.state.GetTruncateRevision();
       chunk.message.overlapping_truncate_revision =
-          past_call == truncates.begin() ? 0 : past_call[-1].revision;
+          overlapping == truncates.rend() ? 0 : overlapping->revision;
     }
     return std::move(chunks_);
   }

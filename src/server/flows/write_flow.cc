@@ -57,6 +57,7 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
       open_time_(resources.context.loop.Now()),
       is_parity_(request.is_parity),
       uses_version_(!request.is_parity && !request.has_version),
+      end_offset_(uses_version_ ? request.end_offset : 0),
       mark_(request.mark),
       write_time_ns_(request.write_time_ns),
       ungranted_count_(request.chunk_count),
@@ -80,7 +81,8 @@ Status WriteFlow::SendCredits(std::uint32_t count) {
   SF_RETURN_IF_ERROR(resources_.context.lease.Check());
   VersionGrant grant;
   if (!has_started()) {
-    SF_ASSIGN_OR_RETURN(grant, resources_.context.versions.GrantWriteVersion(file_, uses_version_));
+    SF_ASSIGN_OR_RETURN(
+        grant, resources_.context.versions.GrantWriteVersion(file_, end_offset_, uses_version_));
     if (mark_ && mark_->version == 0) mark_->version = grant.mark_version;
   }
   ungranted_count_ -= count;
@@ -103,7 +105,7 @@ std::optional<VersionGrant> WriteFlow::GrantBypassVersion() {
   if (!is_parity_) resources_.context.versions.RecordHandoff(file_);
   if (is_parity_ || has_started() || !resources_.context.lease.Check().ok()) return std::nullopt;
   const Result<VersionGrant> grant =
-      resources_.context.versions.GrantWriteVersion(file_, uses_version_);
+      resources_.context.versions.GrantWriteVersion(file_, end_offset_, uses_version_);
   return grant.ok() ? std::optional(*grant) : std::nullopt;
 }
 

@@ -65,6 +65,7 @@ class WriteFlow final : public Flow {
   const TimePoint open_time_;
   const bool is_parity_;
   const bool uses_version_;
+  const std::uint64_t end_offset_;  // See VersionRequest.
   // Both are reset once they are appended.
   std::optional<SizeMark> mark_;
   std::int64_t write_time_ns_;

@@ -75,6 +75,9 @@ TEST_F(EventLogTest, CompactionKeepsOnlyTheTruncatesThatStillMatter) {
     for (const std::uint64_t size : {30, 10, 10, 40, 20}) {
       ASSERT_TRUE(CommitTruncate(*LookUp(path), size)->is_committed);
     }
+    for (const std::uint64_t size : {20, 50, 60}) {
+      ASSERT_TRUE(CommitTruncate(*LookUp(path), size, /*hides_nothing=*/true)->is_committed);
+    }
   }
   ASSERT_EQ(Remove("/deleted"), 0);
   const Revision last_revision = ReadEvents(0).back().revision;
@@ -86,7 +89,7 @@ TEST_F(EventLogTest, CompactionKeepsOnlyTheTruncatesThatStillMatter) {
   EXPECT_EQ(page.horizon, last_revision);
   std::vector<std::uint64_t> sizes;
   for (const FileEvent& event : page.events) sizes.push_back(event.update.truncates.at(0).size);
-  EXPECT_THAT(sizes, testing::ElementsAre(10, 20));
+  EXPECT_THAT(sizes, testing::ElementsAre(10, 20, 60));
 }
 
 }  // namespace

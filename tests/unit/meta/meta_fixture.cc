@@ -114,10 +114,13 @@ int MetaFixture::Rename(const std::string& source, const std::string& target, bo
   return RunTask(client_->meta.Rename(request, GetDeadline())).status().code();
 }
 
-Result<TruncateReply> MetaFixture::CommitTruncate(const FileInfo& file, std::uint64_t size) {
+Result<TruncateReply> MetaFixture::CommitTruncate(const FileInfo& file, std::uint64_t size,
+                                                  bool hides_nothing) {
   std::vector<Version> versions;
   for (const ServerId server : file.layout.servers) versions.push_back(MakeStamp(1, server));
-  return Call(TruncateRequest{file.id, file.last_truncate.revision, size, versions});
+  TruncateRequest request{file.id, file.last_truncate.revision, size, versions};
+  request.hides_nothing = hides_nothing;
+  return Call(request);
 }
 
 std::vector<std::string> MetaFixture::ListNames(const std::string& path) {

@@ -79,7 +79,8 @@ class MetaFixture : public testing::Test {
   Result<FileInfo> LookUp(const std::string& path, bool follows_symlink = false);
   int Remove(const std::string& path, bool is_directory = false);
   int Rename(const std::string& source, const std::string& target, bool allows_replace = true);
-  Result<TruncateReply> CommitTruncate(const FileInfo& file, std::uint64_t size);
+  Result<TruncateReply> CommitTruncate(const FileInfo& file, std::uint64_t size,
+                                       bool hides_nothing = false);
   std::vector<std::string> ListNames(const std::string& path);
   ClusterView GetView() { return *Call(GetClusterViewRequest()); }
   // Reads all pages.
