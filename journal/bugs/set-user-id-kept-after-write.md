@@ -13,10 +13,11 @@ than the mount's last lookup, or if the home may have lost it. `ftruncate` and `
 
 A lookup for each write would put the metadata service on the data path. With a lease on the mode, `chmod -R 2775` would wait for one lease for each file.
 
-**Still open:** the bytes are stored before the bits are cleared. So the bits stay if the writer is killed in between, and with write-behind until a write that follows the
-acknowledgement. That needs the announcement in the reply to `BufferedVersionRequest`, and servers that refuse a write with an older mode; neither is built.
+Release 0.4.0 stored the bytes first, so the bits stayed after a buffered write, or if the writer was killed. Now each version grant has the age of the latest announcement too.
+If that is newer than the last lookup, the write clears the bits before it sends or buffers data. A privileged write waits for that only beside an unprivileged one.
 
 **Cost:** Such a `chmod` waits for all homes of the file, like a truncate. An unprivileged write makes one lookup for each open file after a server's start.
+Its flows then each make that lookup and repeat their handshake. A grant has 9 more bytes. These are counted, not measured.
 
 **Test:** `PermissionTest.AUsersChangeClearsTheBitsThatAnotherMountHasSetSinceTheOpen`, `AWriteClearsTheSetUserIdBitThatAClientHasSetBeforeManyAppends`,
-and `tests/known_issues/set_user_id_kept_after_write.py` for write-behind.
+`ABufferedWriteClearsTheBitsThatAnotherMountHasSetSinceTheOpen` and `AWriteThatNeverReturnsClearsTheBitsBeforeItStoresData`.

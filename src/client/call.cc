@@ -4,6 +4,7 @@
 
 #include "client/connections/server_request.h"
 #include "client/write/mode_change.h"
+#include "protocol/mode_age.h"
 
 namespace stripeflow::client {
 namespace {
@@ -47,7 +48,7 @@ std::int64_t Call::IssueFileTime() {
 
 void Call::RecordAck(ServerId server, const WriteAck& ack) {
   engine_.write_order.RecordAppends(file(), ack.appends);
-  RecordModeChanges(*file_, ack.appends, loop().Now());
+  RecordModeAge(*this, GetModeAgeUs(ack.appends));
   if (!ack.has_pending_notices) return;
   notifying_servers_.insert(server);
   engine_.notice_waiter.RecordPendingNotices(servers(), file(), server);

@@ -19,6 +19,8 @@
 
 namespace stripeflow::client {
 
+class ModeTracker;
+
 class ServerRequest;
 
 // The highest truncate revision that any reply carried, and a lower bound of the size since then.
@@ -49,8 +51,7 @@ struct EngineFile {
   // By home. Each truncate up to this version is in `known_size`, or will never commit.
   std::map<ServerId, Version> resolved_truncate_versions;
   std::map<ServerId, RecordedAppend> recorded_appends;  // By home.
-  // Optional, and shared between threads. See client/write/mode_change.h.
-  std::shared_ptr<std::atomic<TimePoint>> mode_change_time;
+  std::shared_ptr<ModeTracker> mode_tracker;            // Optional, and shared between threads.
   // Shared by all EngineFiles of one open file.
   std::shared_ptr<FileClock> clock = std::make_shared<FileClock>();
   TimePoint progress_time = TimePoint::min();  // When a call last finished one of several slices.
@@ -88,6 +89,7 @@ class Call {
   ServerPool& servers() const { return engine_.servers; }
   ClientStatistics& statistics() const { return engine_.statistics; }
   const EngineOptions& options() const { return engine_.servers.options(); }
+  ModeTracker* mode_tracker() const { return file_->mode_tracker.get(); }
   FileId file() const { return file_->handle.id; }
   const Layout& layout() const { return file_->handle.layout; }
   bool accepts_lost_size() const { return file_->handle.accepts_lost_size; }

@@ -85,7 +85,7 @@ Result<EngineFilePtr> ClientEngine::OpenFile(FileHandle handle) {
 EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bool()> fence) {
   return std::make_shared<EngineFile>(EngineFile{.handle = file->handle,
                                                  .fence = std::move(fence),
-                                                 .mode_change_time = file->mode_change_time,
+                                                 .mode_tracker = file->mode_tracker,
                                                  .clock = file->clock});
 }
 

@@ -96,7 +96,9 @@ struct VersionGrant {
   Version mark_version = 0;
   // Set if a buffered write with a lower version may not have arrived yet: see SizeReply.
   std::optional<std::uint64_t> buffered_end_offset;
-  SF_FIELDS(version, mark_version, buffered_end_offset)
+  // See protocol/mode_age.h.
+  std::optional<std::uint64_t> mode_age_us;
+  SF_FIELDS(version, mark_version, buffered_end_offset, mode_age_us)
 };
 
 struct Ready {

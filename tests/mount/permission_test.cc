@@ -7,6 +7,8 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/scope_exit.h"
+#include "cluster/cluster_monitor.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 #include "tools/parallel.h"
@@ -238,6 +240,34 @@ TEST_F(PermissionTest, ClearingThePrivilegeBitsKeepsAConcurrentChmod) {
       EXPECT_EQ(GetAttributes(other).st_mode & ALLPERMS, 0600) << "change=" << &change - changes;
     }
   }
+}
+
+TEST_F(PermissionTest, ABufferedWriteClearsTheBitsThatAnotherMountHasSetSinceTheOpen) {
+  const TestMount mount(cluster(), {"--write-behind"});
+  const FileDescriptor file = OpenFile(mount.GetPath("program"));
+  ASSERT_EQ(::chmod(GetPath("program").c_str(), 06777), 0);
+  const auto write_and_read_bits = [&] {
+    if (TryWriteAt(file, 0, "text") != 0) return -1;
+    return (GetAttributes(GetPath("program")).st_mode & (S_ISUID | S_ISGID)) != 0 ? 1 : 0;
+  };
+  EXPECT_EQ(RunAsUser(write_and_read_bits), 0);
+}
+
+TEST_F(PermissionTest, AWriteThatNeverReturnsClearsTheBitsBeforeItStoresData) {
+  const TestMount mount(cluster(), {"--stripe-size", "64KiB"});
+  WriteWholeFile(mount.GetPath("program"), std::string(128 * kKiB, 'o'));
+  const FileDescriptor file = OpenFile(mount.GetPath("program"), O_WRONLY);
+  const FileDescriptor reader = OpenFile(GetPath("program"), O_RDONLY);
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster().GetConfigPath()));
+  const LookupRequest lookup{.path = {.base = GetAttributes(reader).st_ino}};
+  ASSERT_EQ(::chmod(GetPath("program").c_str(), 06777), 0);
+  const pid_t server_pid = cluster().FindPid(FindHome("program", 1)).value();
+  ::kill(server_pid, SIGSTOP);
+  const ScopeExit resume([&] { ::kill(server_pid, SIGCONT); });
+  const std::string data(128 * kKiB, 'n');
+  const ChildProcess writer([&] { return ::setuid(kUser) == 0 ? TryWriteAt(file, 0, data) : -1; });
+  ASSERT_TRUE(WaitUntil([&] { return ReadAt(reader, 0, 1) == "n"; }));
+  EXPECT_EQ(GetValue(monitor->CallMeta(lookup, 1min)).mode, 0777);
 }
 
 TEST_F(PermissionTest, AWriteClearsTheSetUserIdBitThatAClientHasSetBeforeManyAppends) {

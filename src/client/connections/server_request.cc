@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/write/mode_change.h"
+
 namespace stripeflow::client {
 namespace {
 
@@ -85,7 +87,10 @@ Task<Result<Incarnation>> FetchIncarnation(Call& call, ServerId server, RetryPol
 }
 
 Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home, std::uint64_t end_offset) {
-  return CallServer(call, home, "version request", VersionRequest{call.file(), end_offset});
+  const VersionRequest request{call.file(), end_offset};
+  const Result<VersionGrant> grant = co_await CallServer(call, home, "version request", request);
+  if (grant.ok()) RecordModeAge(call, grant->mode_age_us);
+  co_return grant;
 }
 
 }  // namespace stripeflow::client

@@ -1,10 +1,13 @@
 #include "client/write/fragment_writer.h"
 
 #include "client/write/handoff.h"
+#include "client/write/mode_change.h"
 #include "client/write/write_flow.h"
 
 namespace stripeflow::client {
 namespace {
+
+constexpr int kPrivilegeBitsError = ETXTBSY;  // No server sends it.
 
 class FragmentFlow final : public WriteFlow {
  public:
@@ -13,7 +16,8 @@ class FragmentFlow final : public WriteFlow {
                PendingShare* share)
       : WriteFlow(request), slice_(slice), fragments_(fragments), share_(share) {}
 
-  Task<Result<WriteAck>> Run(bool allows_bypass) {
+  Task<Result<WriteAck>> Run(bool allows_bypass, bool checks_mode) {
+    checks_mode_ = checks_mode;
     WriteRequest message{.chunk_count = static_cast<std::uint32_t>(fragments_.size()),
                          .allows_bypass = allows_bypass,
                          .has_version = share_ == nullptr || share_->grant.has_value(),
@@ -32,7 +36,12 @@ class FragmentFlow final : public WriteFlow {
   }
 
  private:
+  Status CheckReady() override {
+    if (!checks_mode_ || !MustClearPrivilegeBits(call())) return {};
+    return {kPrivilegeBitsError, "the file may have a set-user-ID or set-group-ID bit"};
+  }
   void AcceptGrant(const VersionGrant& grant) override {
+    RecordModeAge(call(), grant.mode_age_us);  // It may be from a Bypass.
     if (share_ != nullptr) share_->AcceptGrant(grant);
   }
   void SendChunk(std::size_t chunk_index) override {
@@ -44,15 +53,21 @@ class FragmentFlow final : public WriteFlow {
   WriteSlice& slice_;
   std::span<PendingFragment> fragments_;
   PendingShare* share_;
+  bool checks_mode_ = false;
 };
 
 Task<Result<WriteAck>> SendFragments(WriteSlice& slice, ServerRequest& request,
                                      std::span<PendingFragment> fragments, PendingShare* share,
                                      bool allows_bypass) {
-  for (;;) {
+  // Bits that are set after one lookup are concurrent with the write.
+  for (bool checks_mode = true;;) {
     FragmentFlow flow(slice, request, fragments, share);
-    const Result<WriteAck> ack = co_await flow.Run(allows_bypass);
+    const Result<WriteAck> ack = co_await flow.Run(allows_bypass, checks_mode);
     if (ack.ok()) co_return ack;
+    if (ack.status().code() == kPrivilegeBitsError && std::exchange(checks_mode, false)) {
+      SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(slice.call));
+      continue;
+    }
     SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(ack.status()));
   }
 }

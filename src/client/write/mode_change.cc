@@ -14,7 +14,46 @@ Task<Status> AnnounceModeToHome(Call& call, ServerId home) {
   co_return Status();
 }
 
+std::optional<Caller> FindClearingWriter(const Call& call) {
+  return call.mode_tracker() != nullptr ? call.mode_tracker()->FindClearingWriter() : std::nullopt;
+}
+
 }  // namespace
+
+std::shared_ptr<const void> ModeTracker::AddWriter(WriterQuery query) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = writers_.insert(writers_.end(), Writer{std::move(query)});
+  const auto remove_writer = [self = shared_from_this(), position](const void* /*writer*/) {
+    const std::scoped_lock erase_lock(self->mutex_);
+    self->writers_.erase(position);
+  };
+  return {&*position, remove_writer};
+}
+
+void ModeTracker::RecordChange(TimePoint time) {
+  const std::scoped_lock lock(mutex_);
+  change_time_ = std::max(change_time_, time);
+}
+
+void ModeTracker::RecordMode(std::uint32_t mode, TimePoint start_time) {
+  const std::scoped_lock lock(mutex_);
+  if (GetPrivilegeBits(mode) == 0) clear_time_ = std::max(clear_time_, start_time);
+}
+
+bool ModeTracker::MayHaveNewBits() const {
+  const std::scoped_lock lock(mutex_);
+  return change_time_ > clear_time_;
+}
+
+std::optional<Caller> ModeTracker::FindClearingWriter() {
+  const std::scoped_lock lock(mutex_);
+  if (change_time_ <= clear_time_) return std::nullopt;
+  for (Writer& writer : writers_) {
+    if (writer.query) writer.caller = std::exchange(writer.query, nullptr)();
+    if (writer.caller) return writer.caller;
+  }
+  return std::nullopt;
+}
 
 Task<Status> RunAnnounceMode(Call& call) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
@@ -24,16 +63,30 @@ Task<Status> RunAnnounceMode(Call& call) {
   co_return co_await announcements.Wait();
 }
 
-void RecordModeChanges(EngineFile& file, const AppendHistory& history, TimePoint now) {
-  if (!file.mode_change_time || !history.max_age_us) return;
-  std::uint64_t min_age_us = *history.max_age_us;
-  for (const auto& [append, age_us] : history.entries) {
-    if (append.extent.size == 0) min_age_us = std::min(min_age_us, age_us);
+void RecordModeAge(Call& call, std::optional<std::uint64_t> age_us) {
+  if (call.mode_tracker() != nullptr && age_us)
+    call.mode_tracker()->RecordChange(GetChangeTime(call.loop().Now(), *age_us));
+}
+
+bool MustClearPrivilegeBits(const Call& call) { return FindClearingWriter(call).has_value(); }
+
+Task<Status> ClearPrivilegeBits(Call& call) {
+  const std::optional<Caller> writer = FindClearingWriter(call);
+  if (!writer) co_return Status();
+  MetaClient& meta = call.engine().meta;
+  const TimePoint start_time = call.loop().Now();
+  const LookupRequest lookup{.path = {.base = call.file()}};
+  Result<FileInfo> info = co_await meta.Call(lookup, call.deadline());
+  while (info.ok() && GetPrivilegeBits(info->mode) != 0) {
+    SetAttributesRequest update{.file = info->id, .caller = *writer};
+    update.mode = info->mode & ~GetPrivilegeBits(info->mode);
+    update.expected_permission_version = info->permission_version;
+    info = co_await meta.Call(update, call.deadline());
+    if (info.status().code() == kPreconditionError)
+      info = co_await meta.Call(lookup, call.deadline());
   }
-  const TimePoint time = GetChangeTime(now, min_age_us);
-  TimePoint known_time = file.mode_change_time->load();
-  while (known_time < time && !file.mode_change_time->compare_exchange_weak(known_time, time)) {
-  }
+  if (info.ok()) call.mode_tracker()->RecordMode(info->mode, start_time);
+  co_return info.status();
 }
 
 }  // namespace stripeflow::client

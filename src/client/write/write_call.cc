@@ -7,6 +7,7 @@
 #include "client/write/early_parity.h"
 #include "client/write/handoff.h"
 #include "client/write/mark_writer.h"
+#include "client/write/mode_change.h"
 #include "client/write/parity_writer.h"
 #include "client/write/write_slice.h"
 #include "protocol/shard_map.h"
@@ -36,6 +37,7 @@ Task<Status> FetchBufferedGrant(Call& call, ServerId home, std::uint64_t end_off
                                 BufferedGrant& grant) {
   const BufferedVersionRequest request{call.file(), end_offset};
   SF_CO_ASSIGN_OR_RETURN(grant, co_await CallServer(call, home, "version request", request));
+  RecordModeAge(call, grant.grant.mode_age_us);
   co_return Status();
 }
 
@@ -300,6 +302,7 @@ Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent) {
     fetches.Spawn(FetchBufferedGrant(call, home, extent.end(), versions.grants[home]));
   }
   SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+  SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(call));
   SF_CO_RETURN_IF_ERROR(call.CheckFence());
   co_return versions;
 }

@@ -1,5 +1,7 @@
 #include "client/write/write_flow.h"
 
+#include "client/write/mode_change.h"
+
 namespace stripeflow::client {
 
 Task<Result<WriteAck>> WriteFlow::Transfer(WriteRequest message, TimePoint start_time) {
@@ -14,6 +16,7 @@ Status WriteFlow::HandleFrame(const Frame& frame) {
   if (frame.type == Ready::kType && !is_ready_) {
     SF_ASSIGN_OR_RETURN(const Ready ready, Decode<Ready>(frame.body));
     SF_RETURN_IF_ERROR(call().CheckFence());
+    RecordModeAge(call(), ready.grant.mode_age_us);
     SF_RETURN_IF_ERROR(CheckReady());
     is_ready_ = true;
     RecordLoad(ready.load);

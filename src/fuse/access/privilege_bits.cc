@@ -6,12 +6,28 @@
 #include "fuse/access/permissions.h"
 
 namespace stripeflow::mount {
+namespace {
 
-bool LacksFsetidCapability(const Request& request) {
-  const Caller caller = DescribeCaller(request.caller());
+bool IsUnprivileged(const Caller& caller) {
   // The kernel ignores the capability in a user namespace, which maps only some ids.
   return (caller.capabilities >> CAP_FSETID & 1) == 0 || caller.mapped_uids.empty() ||
          caller.mapped_uids[0].count != UINT32_MAX;
+}
+
+}  // namespace
+
+bool LacksFsetidCapability(const Request& request) {
+  return IsUnprivileged(DescribeCaller(request.caller()));
+}
+
+std::shared_ptr<const void> RegisterWriter(const Request& request, const FileNode& node,
+                                           std::optional<bool> lacks_capability) {
+  if (!lacks_capability.value_or(true)) return nullptr;
+  const auto query = [context = request.caller(), is_known = lacks_capability.has_value()] {
+    const Caller caller = DescribeCaller(context);
+    return is_known || IsUnprivileged(caller) ? std::optional(caller) : std::nullopt;
+  };
+  return node.file->mode_tracker->AddWriter(query);
 }
 
 Task<Status> ClearPrivilegeBits(Shard& shard, const Request& request, FileNode& node) {
@@ -43,7 +59,8 @@ Task<Result<FileInfo>> ChangeOwner(Shard& shard, const Request& request, FileInf
 }
 
 bool MayHavePrivilegeBits(const FileNode& node) {
-  return client::GetPrivilegeBits(node.permissions().mode) != 0 || node.MayModeBeOutdated();
+  return client::GetPrivilegeBits(node.permissions().mode) != 0 ||
+         node.file->mode_tracker->MayHaveNewBits();
 }
 
 }  // namespace stripeflow::mount

@@ -9,6 +9,10 @@ namespace stripeflow::mount {
 
 // For a request that does not tell. It reads /proc.
 bool LacksFsetidCapability(const Request& request);
+// Hold the result during a write, so that it clears the bits that its servers report before it
+// sends data. Without `lacks_capability`, /proc decides when that is needed.
+std::shared_ptr<const void> RegisterWriter(const Request& request, const FileNode& node,
+                                           std::optional<bool> lacks_capability = std::nullopt);
 // Looks up the current mode, and clears its bits.
 Task<Status> ClearPrivilegeBits(Shard& shard, const Request& request, FileNode& node);
 // Like chown, it also clears the bits of a regular file. `info` may be outdated.

@@ -30,6 +30,7 @@ struct Transfer {
   bool uses_helpers = false;
   SessionId session = 0;  // Of the file's locks.
   QuotaReservation reservation;
+  std::shared_ptr<const void> writer_registration;
 };
 
 bool IsServable(const Handle& handle, const Transfer& transfer) {
@@ -117,6 +118,7 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
   if (charge.status().code() == EDQUOT)
     co_return ReplyTransfer(shard, request, transfer, std::nullopt);
   SF_CO_ASSIGN_OR_RETURN(transfer.reservation, std::move(charge));
+  transfer.writer_registration = RegisterWriter(request, node);
   if (handle.may_buffer() && (transfer.message.flags & kTransferIsSynchronous) == 0 &&
       extent.size < kWriteBehindSizeLimit) {
     if (node.lock_holders.FindEarliestSession(shard.link().session()) != 0) {

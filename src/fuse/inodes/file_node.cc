@@ -4,6 +4,7 @@
 
 #include "base/scope_exit.h"
 #include "client/call.h"
+#include "client/write/mode_change.h"
 #include "fuse/callers/caller.h"
 #include "protocol/write_time.h"
 
@@ -33,12 +34,12 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       permissions_(Permissions::FromFile(info)),
       attribute_mutex_(link.loop(), 1),
       query_ended_(link.loop()) {
-  file->mode_change_time = std::make_shared<std::atomic<TimePoint>>(TimePoint::min());
+  file->mode_tracker = std::make_shared<client::ModeTracker>();
 }
 
 EngineFilePtr FileNode::OpenEngineFile() const {
   EngineFilePtr other = *ClientEngine::OpenFile({id, layout});
-  other->mode_change_time = file->mode_change_time;
+  other->mode_tracker = file->mode_tracker;
   return other;
 }
 
@@ -146,7 +147,9 @@ bool FileNode::UpdatePermissions(const FileInfo& info) {
   return true;
 }
 
-bool FileNode::MayModeBeOutdated() const { return file->mode_change_time->load() > mode_time_; }
+void FileNode::RecordModeQuery(TimePoint start_time) const {
+  file->mode_tracker->RecordMode(permissions_.mode, start_time);
+}
 
 bool FileNode::MayKernelLackPermissions() const {
   // A node without a lookup replaces an evicted one, which may have seen any change.

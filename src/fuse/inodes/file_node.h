@@ -130,9 +130,7 @@ class FileNode {
   // Returns whether they have changed.
   bool UpdatePermissions(const FileInfo& info);
   // Call it after UpdatePermissions, for a request that was sent after `start_time`.
-  void RecordModeQuery(TimePoint start_time) { mode_time_ = std::max(mode_time_, start_time); }
-  // Whether a write has shown that another client may have set privilege bits since then.
-  bool MayModeBeOutdated() const;
+  void RecordModeQuery(TimePoint start_time) const;
   // Await it before each getattr reply to a caller outside the mount's PID namespace, whose groups
   // and capabilities only the kernel can check.
   Task<> RefreshKernelPermissions();
@@ -179,7 +177,6 @@ class FileNode {
   ClusterLink& link_;
   FileInfo last_info_;
   Permissions permissions_;
-  TimePoint mode_time_ = TimePoint::min();
   bool have_permissions_changed_ = false;
   std::uint64_t refreshed_permission_version_ = 0;
   // An open that the kernel has allowed by an old mode may then arrive at any time.

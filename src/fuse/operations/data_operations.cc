@@ -57,6 +57,7 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
   SF_CO_ASSIGN_OR_RETURN(call.reservation, co_await charge);
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, call.accessor));
+  call.writer_registration = RegisterWriter(request, node, call.clears_privileges);
   if (call.clears_privileges && MayHavePrivilegeBits(node))
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
   co_await node.WriteBackStores({call.offset, call.data.size()});

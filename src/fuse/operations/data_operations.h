@@ -33,7 +33,8 @@ struct WriteCall {
   SystemCallInfo system_call;  // ResolveWrite sets it if the request may be an append.
   bool is_copy = false;
   bool may_be_append = false;
-  bool clears_privileges = false;  // The caller lacks CAP_FSETID.
+  bool clears_privileges = false;                   // The caller lacks CAP_FSETID.
+  std::shared_ptr<const void> writer_registration;  // See RegisterWriter.
   std::shared_ptr<RingOffsetGuard> ring_guard;
   RingOffsetGuard::TransferPtr ring_transfer;
   RequestBufferPool::Buffer buffer;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "protocol/mode_age.h"
 #include "server/control/migration_service.h"
 #include "server/control/seek.h"
 #include "store/log/commit_record.h"
@@ -53,6 +54,7 @@ Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest requ
   SF_CO_ASSIGN_OR_RETURN(VersionGrant grant,
                          context_.versions.GrantWriteVersion(request.file, request.end_offset));
   // An end offset of 0 delays no append, but a replacement of mapped pages gives way.
+  grant.mode_age_us = GetModeAgeUs(context_.appends.ListAppends(request.file));
   if (context_.versions.MayReceiveBufferedWrite(request.file, session_id)) {
     grant.buffered_end_offset = grant.buffered_end_offset.value_or(0);
   }
@@ -61,7 +63,10 @@ Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest requ
 
 Task<Result<BufferedGrant>> ControlService::GrantBufferedVersion(BufferedVersionRequest request,
                                                                  std::uint64_t session_id) {
-  co_return context_.versions.GrantBufferedVersion(request.file, session_id, request.end_offset);
+  SF_CO_ASSIGN_OR_RETURN(BufferedGrant reply, context_.versions.GrantBufferedVersion(
+                                                  request.file, session_id, request.end_offset));
+  reply.grant.mode_age_us = GetModeAgeUs(context_.appends.ListAppends(request.file));
+  co_return reply;
 }
 
 Task<Result<EmptyReply>> ControlService::ReleaseBufferedVersion(

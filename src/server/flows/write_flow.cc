@@ -1,6 +1,7 @@
 #include "server/flows/write_flow.h"
 
 #include <algorithm>
+#include "protocol/mode_age.h"
 
 namespace stripeflow {
 namespace {
@@ -83,6 +84,7 @@ Status WriteFlow::SendCredits(std::uint32_t count) {
   if (!has_started()) {
     SF_ASSIGN_OR_RETURN(
         grant, resources_.context.versions.GrantWriteVersion(file_, end_offset_, uses_version_));
+    grant.mode_age_us = GetModeAgeUs(resources_.context.appends.ListAppends(file_));
     if (mark_ && mark_->version == 0) mark_->version = grant.mark_version;
   }
   ungranted_count_ -= count;
@@ -104,9 +106,11 @@ Status WriteFlow::SendCredits(std::uint32_t count) {
 std::optional<VersionGrant> WriteFlow::GrantBypassVersion() {
   if (!is_parity_) resources_.context.versions.RecordHandoff(file_);
   if (is_parity_ || has_started() || !resources_.context.lease.Check().ok()) return std::nullopt;
-  const Result<VersionGrant> grant =
+  Result<VersionGrant> grant =
       resources_.context.versions.GrantWriteVersion(file_, end_offset_, uses_version_);
-  return grant.ok() ? std::optional(*grant) : std::nullopt;
+  if (!grant.ok()) return std::nullopt;
+  grant->mode_age_us = GetModeAgeUs(resources_.context.appends.ListAppends(file_));
+  return *grant;
 }
 
 void WriteFlow::ReceiveChunk(const Frame& frame) {
