@@ -20,7 +20,7 @@ previous run, skipped it too.
 With parity every write stores a size mark on two servers, so the time costs 20 bytes and no message. Without parity a write may
 skip its mark, so its last flow logs the time in the commit of its data. `stat` asks every server for the size anyway.
 
-The time is the writer's, so both copies are equal. A server limits it to 1 s ahead of its own clock, because the latest time wins.
+The time is the writer's, so both copies are equal. The latest time wins, so [clocks that disagree](bugs/slow-clock-keeps-modification-time.md) need care.
 
 `cp -p` sets an old time after its writes. The file's record therefore keeps when the time was last set, by the caller's
 clock, and earlier write times are ignored. The change time cannot serve for that: a `chmod` would hide a write.

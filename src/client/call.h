@@ -100,6 +100,8 @@ class Call {
   // Takes the write time that a server has logged.
   void RecordWriteTime(std::int64_t time_ns);
   std::int64_t IssueFileTime();
+  // Whether a server has acknowledged the call's time although it has one from a faster clock.
+  bool is_time_hidden() const { return is_time_hidden_; }
   std::uint64_t& read_end() const { return file_->read_end; }
   void RecordProgress() const { file_->progress_time = loop().Now(); }
   TimePoint deadline() const { return deadline_; }
@@ -160,6 +162,7 @@ class Call {
   std::uint64_t buffered_end_offset_ = 0;
   std::optional<AppendAnnouncement> announced_append_;
   std::list<const ServerRequest*> requests_;
+  bool is_time_hidden_ = false;
   std::set<ServerId> notifying_servers_;
   std::string last_failover_;
   Placement placement_;

@@ -41,7 +41,6 @@ Task<Result<FileInfo>> ClusterLink::SetAttributes(fuse_ctx caller, SetAttributes
   Result<FileInfo> info = Status(kPreconditionError, "the permission version is unknown");
   if (known && meta_.cached_view()) {
     request.expected_permission_version = known->version;
-    request.call_time_ns = meta_.clock().GetUnixTimeNs();
     info = co_await CallMeta(request);
   }
   if (info.status().code() == kPreconditionError)

@@ -162,10 +162,10 @@ struct ServerRecord {
 // A server without this record has the default one.
 struct ShardRecord {
   ShardState state;
-  // With an acting owner: the last incarnation that had the disk, and the time at which it ended.
+  // With an acting owner: the last incarnation that had the disk, and RebuildTimer's count.
   Incarnation disk_incarnation = 0;
-  std::int64_t failover_time_ns = 0;
-  SF_FIELDS(state, disk_incarnation, failover_time_ns)
+  std::int64_t absence_ns = 0;
+  SF_FIELDS(state, disk_incarnation, absence_ns)
 };
 
 // It has no meaning for other incarnations, so the return of the disk or a restore ends it.

@@ -180,7 +180,9 @@ struct WriteAck {
   AppendHistory appends;
   // Other mounts' kernels may still have old bytes or an old size: see WaitForWatchersRequest.
   bool has_pending_notices = false;
-  SF_FIELDS(position, truncate_revision, load, latest_mark, appends, has_pending_notices)
+  std::int64_t write_time_ns = 0;  // See FileState::GetWriteTime.
+  SF_FIELDS(position, truncate_revision, load, latest_mark, appends, has_pending_notices,
+            write_time_ns)
 };
 
 // Takes a write's version without a flow: for a handoff or an extension.

@@ -1,7 +1,5 @@
 #include "server/server_context.h"
 
-#include "protocol/write_time.h"
-
 namespace stripeflow {
 
 Task<Status> ServerContext::WaitUntilCaughtUp(FileId file, Duration timeout) const {
@@ -33,10 +31,8 @@ Status ServerContext::CheckMark(const SizeMark& mark) const {
 }
 
 UpdateFile ServerContext::MakeMarkRecord(FileId file, std::vector<SizeMark> marks,
-                                         std::int64_t write_time_ns) const {
-  // The latest time wins, so one from a wrong clock would hide those of later writes.
-  const std::int64_t max_time_ns = loop.GetUnixTimeNs() + kMaxClockSkewNs;
-  if (write_time_ns > 0) marks.push_back(MakeWriteTimeMark(std::min(write_time_ns, max_time_ns)));
+                                         std::int64_t write_time_ns) {
+  if (write_time_ns > 0) marks.push_back(MakeWriteTimeMark(write_time_ns));
   return {file, {.marks = std::move(marks)}};
 }
 

@@ -47,8 +47,8 @@ struct ServerContext {
   Status CheckFragment(const Fragment& fragment) const;
   Status CheckMark(const SizeMark& mark) const;
   // Returns the record of `marks` and, if it is positive, of `write_time_ns`.
-  UpdateFile MakeMarkRecord(FileId file, std::vector<SizeMark> marks,
-                            std::int64_t write_time_ns) const;
+  static UpdateFile MakeMarkRecord(FileId file, std::vector<SizeMark> marks,
+                                   std::int64_t write_time_ns);
 };
 
 // Decodes the body of `frame`. A malformed body closes `session`.

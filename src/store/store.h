@@ -48,6 +48,7 @@ struct Commit {
   bool is_sealed = false;
   // For a fragment: the latest size mark of its home that is durable with it.
   std::optional<SizeMark> latest_mark;
+  std::int64_t write_time_ns = 0;  // See FileState::GetWriteTime.
 };
 
 struct AppendRequest {

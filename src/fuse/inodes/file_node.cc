@@ -35,11 +35,13 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       attribute_mutex_(link.loop(), 1),
       query_ended_(link.loop()) {
   file->mode_tracker = std::make_shared<client::ModeTracker>();
+  file->clock->ObserveRecord(info);
 }
 
 EngineFilePtr FileNode::OpenEngineFile() const {
   EngineFilePtr other = *ClientEngine::OpenFile({id, layout});
   other->mode_tracker = file->mode_tracker;
+  other->clock = file->clock;
   return other;
 }
 
@@ -106,7 +108,7 @@ void FileNode::RecordWrite(std::uint64_t end_offset) {
   for (auto& [query_number, end] : written_ends_) end = std::max(end, end_offset);
   last_known_size = std::max(last_known_size, end_offset);
   last_write_time_ = link_.loop().Now();
-  last_write_unix_time_ns_ = link_.meta().clock().GetUnixTimeNs();
+  last_write_unix_time_ns_ = link_.engine().IssueFileTime(file);
 }
 
 Task<> FileNode::WaitUntilVisible() {
@@ -133,13 +135,16 @@ Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
                                                SetAttributesRequest request) {
   // A buffered write would log a later time.
   if (request.modification_time_ns) co_await write_behind.Drain();
+  if (request.modification_time_ns && open_count == 0) co_await link_.engine().LoadWriteTime(file);
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
+  request.call_time_ns = link_.engine().IssueFileTime(file);
   Result<FileInfo> info = co_await link_.SetAttributes(caller, request, permissions_);
   if (info.ok()) UpdatePermissions(*info);
   co_return info;
 }
 
 bool FileNode::UpdatePermissions(const FileInfo& info) {
+  file->clock->ObserveRecord(info);
   if (info.permission_version >= permissions_.version) last_info_ = info;
   if (info.permission_version <= permissions_.version) return false;
   permissions_ = Permissions::FromFile(info);

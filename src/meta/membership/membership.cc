@@ -126,7 +126,7 @@ Membership::Membership(OperationRunner& runner, ViewCache& views, EventLog& even
       views_(views),
       events_(events),
       guard_(guard),
-      rebuild_delay_(rebuild_delay),
+      rebuild_timer_(runner.loop(), rebuild_delay),
       tracker_(runner.loop(), views.settings().GetLeaseDuration()) {}
 
 Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
@@ -148,8 +148,7 @@ Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   if (restore.value.is_pending) co_return MakePendingRestoreError();
   if (request.acting_owner != kNoServer) {
-    co_return co_await RegisterActingOwner(operation, views_, request,
-                                           runner_.loop().GetUnixTimeNs());
+    co_return co_await RegisterActingOwner(operation, views_, request);
   }
   SF_CO_ASSIGN_OR_RETURN(const auto next_id,
                          co_await ReadValue<FileId>(operation.store(), kNextFileIdKey));
@@ -262,10 +261,8 @@ Task<Status> Membership::CheckLeases() {
 }
 
 Task<Status> Membership::StartRebuild(ServerId id) {
-  const std::int64_t time_limit_ns =
-      runner_.loop().GetUnixTimeNs() - std::chrono::nanoseconds(rebuild_delay_).count();
   auto update = runner_.Run<EmptyReply>(
-      [&](Operation& operation) { return StartRebuildIfDue(operation, id, time_limit_ns); });
+      [&](Operation& operation) { return rebuild_timer_.StartRebuildIfDue(operation, id); });
   const Result<EmptyReply> reply = co_await update;
   co_return reply.status();
 }

@@ -4,6 +4,7 @@
 
 #include "meta/events/event_log.h"
 #include "meta/membership/lease_tracker.h"
+#include "meta/membership/rebuild_timer.h"
 #include "meta/membership/view_cache.h"
 #include "meta/restore/rollback_guard.h"
 
@@ -41,7 +42,7 @@ class Membership {
   ViewCache& views_;
   EventLog& events_;
   RollbackGuard& guard_;
-  const Duration rebuild_delay_;
+  RebuildTimer rebuild_timer_;
   LeaseTracker tracker_;
   std::map<std::uint64_t, Renewal> last_renewals_;  // By connection id.
 };

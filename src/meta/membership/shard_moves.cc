@@ -20,8 +20,7 @@ Task<Result<FileId>> ReadFileIdLimitOfDisk(Operation& operation, ServerId id,
 }
 
 Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache& views,
-                                                const RegisterRequest& request,
-                                                std::int64_t unix_time_ns) {
+                                                const RegisterRequest& request) {
   const ServerId id = request.server;
   SF_CO_ASSIGN_OR_RETURN(auto server, co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
   SF_CO_ASSIGN_OR_RETURN(auto shard, co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
@@ -42,7 +41,7 @@ Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache&
       co_return MakeError(ECANCELED, "server={} may be returning with other servers", id);
     }
     shard.value.disk_incarnation = record.incarnation;
-    shard.value.failover_time_ns = unix_time_ns;
+    shard.value.absence_ns = 0;
   }
   state.acting_owner = request.acting_owner;
   state.is_recalled = false;
@@ -92,18 +91,6 @@ Task<Status> FinishShardRepair(Operation& operation, ServerId id) {
   state.has_returned = false;
   WriteShard(operation, id, shard.value);
   co_return Status();
-}
-
-Task<Result<EmptyReply>> StartRebuildIfDue(Operation& operation, ServerId id,
-                                           std::int64_t failover_time_limit_ns) {
-  SF_CO_ASSIGN_OR_RETURN(auto shard, co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
-  ShardState& state = shard.value.state;
-  if (state.acting_owner != kNoServer && !state.is_rebuild_due &&
-      (state.is_evacuating || shard.value.failover_time_ns <= failover_time_limit_ns)) {
-    state.is_rebuild_due = true;
-    WriteShard(operation, id, shard.value);
-  }
-  co_return EmptyReply();
 }
 
 }  // namespace stripeflow::meta

@@ -17,8 +17,7 @@ Task<Result<FileId>> ReadFileIdLimitOfDisk(Operation& operation, ServerId id,
 // Gives the shard to the acting owner in `request`, at the next epoch. ECANCELED unless the shard's
 // lease has expired or was released, and parity covers the absence of its disk.
 Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache& views,
-                                                const RegisterRequest& request,
-                                                std::int64_t unix_time_ns);
+                                                const RegisterRequest& request);
 
 // Asks the shard's acting owner to release it. Returns whether there is one.
 Task<Result<bool>> RecallShard(Operation& operation, ServerId id);
@@ -29,9 +28,5 @@ Task<Status> MarkDiskInUse(Operation& operation, ServerId id);
 // Records that the acting owner has rebuilt the shard, or that the repair after its return has
 // ended.
 Task<Status> FinishShardRepair(Operation& operation, ServerId id);
-
-// Marks the rebuild as due if the disk has been absent since `failover_time_limit_ns` or earlier.
-Task<Result<EmptyReply>> StartRebuildIfDue(Operation& operation, ServerId id,
-                                           std::int64_t failover_time_limit_ns);
 
 }  // namespace stripeflow::meta

@@ -130,7 +130,7 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
   SF_CO_RETURN_IF_ERROR(context_.seals.CheckWritable(request.file));
   const std::uint64_t end = std::ranges::max(request.marks, {}, &SizeMark::end).end;
   UpdateFile record =
-      context_.MakeMarkRecord(request.file, std::move(request.marks), request.write_time_ns);
+      ServerContext::MakeMarkRecord(request.file, std::move(request.marks), request.write_time_ns);
   context_.redundancy.NoteMarks(record, request.dependencies);
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitChange(request.file, std::move(record)));
@@ -141,7 +141,8 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
                      .truncate_revision = commit.truncate_revision,
                      .load = GetWriteLoad(),
                      .appends = context_.appends.ListAppends(request.file),
-                     .has_pending_notices = has_pending_notices};
+                     .has_pending_notices = has_pending_notices,
+                     .write_time_ns = commit.write_time_ns};
 }
 
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,

@@ -208,7 +208,7 @@ void WriteFlow::AppendMark() {
   std::vector<SizeMark> marks;
   if (mark_) marks.push_back(*std::exchange(mark_, std::nullopt));
   UpdateFile record =
-      resources_.context.MakeMarkRecord(file_, std::move(marks), std::exchange(write_time_ns_, 0));
+      ServerContext::MakeMarkRecord(file_, std::move(marks), std::exchange(write_time_ns_, 0));
   ++pending_append_count_;
   auto on_commit = [token = resources_.scheduler.GetToken(),
                     flow = shared_from_this()](Result<Commit> commit) {
@@ -230,6 +230,7 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   if (commit_status.ok()) {
     ack_.position = std::max(ack_.position, commit->position);
     ack_.truncate_revision = std::max(ack_.truncate_revision, commit->truncate_revision);
+    ack_.write_time_ns = std::max(ack_.write_time_ns, commit->write_time_ns);
     if (commit->latest_mark) ack_.latest_mark = commit->latest_mark;
     if (unreceived_count_ > 0 || pending_append_count_ > 0) return;
   }

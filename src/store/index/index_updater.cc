@@ -157,6 +157,9 @@ void IndexUpdater::ReportLatestMarks(const std::vector<LogEntry>& entries) {
   auto outcome = changes_.outcomes.end() - std::ssize(entries);
   for (const LogEntry& entry : entries) {
     Result<Commit>& commit = *outcome++;
+    const auto* update = std::get_if<UpdateFile>(&entry.record);
+    if (update != nullptr && commit.ok() && files_.contains(update->file))
+      commit->write_time_ns = files_.at(update->file).entry.state.GetWriteTime();
     const auto* put = std::get_if<PutFragment>(&entry.record);
     if (put == nullptr || entry.source || !commit.ok()) continue;
     const FileState& state = files_.at(put->file).entry.state;

@@ -1,0 +1,119 @@
+#include "client/call.h"
+#include "protocol/write_time.h"
+#include "simulation/scenario.h"
+#include "support/test_helpers.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kWholeFile = {0, 40 * kStripeSize};
+
+class FileTimeTest : public RedundancyTest {
+ protected:
+  void SetClockOffsets(Duration offset) {
+    for (Node* node : scenario_.ListNodes()) node->SetClockOffset(offset);
+  }
+  void SampleClock(std::size_t client_index) {
+    SF_EXPECT_OK(scenario_.Run(scenario_.client(client_index).meta().GetView(0s, GetDeadline())));
+  }
+  TimePoint GetDeadline() { return scenario_.control_loop().Now() + kLongTimeout; }
+  FileInfo LookUpFile() {
+    const LookupRequest request{.path = {.path = "/file"}};
+    return *scenario_.Run(scenario_.control_meta().Call(request, GetDeadline()));
+  }
+  // Like Directory::Open.
+  EngineFilePtr OpenFile(std::size_t client_index) {
+    EngineFilePtr file = *ClientEngine::OpenFile(file_.handle);
+    file->clock->ObserveRecord(LookUpFile());
+    scenario_.Run(scenario_.client(client_index).engine().LoadWriteTime(file));
+    return file;
+  }
+  void WriteByte(std::size_t client_index, const EngineFilePtr& file, std::uint64_t offset) {
+    SF_EXPECT_OK(scenario_.Run(scenario_.client(client_index)
+                                   .engine()
+                                   .Write(file, {{offset, AsBytes("x")}}, GetDeadline())));
+  }
+  // Returns the modification time and the change time, in whole seconds.
+  std::pair<std::int64_t, std::int64_t> GetTimes() {
+    const EngineFilePtr file = *ClientEngine::OpenFile(file_.handle);
+    SF_EXPECT_OK(scenario_.Run(scenario_.client().engine().GetSize(file, GetDeadline())));
+    FileInfo info = LookUpFile();
+    ApplyLoggedWriteTime(file->write_time_ns, info);
+    return {Duration(info.modification_time_ns) / 1s, Duration(info.change_time_ns) / 1s};
+  }
+  void ExpectLaterTimes(const Callback& change) {
+    const auto before = GetTimes();
+    scenario_.RunFor(1s);
+    change();
+    const auto after = GetTimes();
+    EXPECT_TRUE(after.first > before.first && after.second > before.second)
+        << "the times did not advance from mtime=" << before.first << " ctime=" << before.second;
+  }
+  void WriteWithFastClocks() {
+    SetClockOffsets(60min);
+    SampleClock(0);
+    WriteByte(0, OpenFile(0), kWholeFile.size);
+    SetClockOffsets(0s);
+  }
+
+  Scenario scenario_{config_};
+  TrackedFile& file_ = scenario_.CreateFile();
+};
+
+TEST_P(FileTimeTest, AWriteToEachServerAdvancesTheTimesAfterABackwardStep) {
+  WriteWithFastClocks();
+  for (std::uint64_t index = 0; index < config_.server_count; ++index)
+    ExpectLaterTimes([&] { WriteByte(1, OpenFile(1), index * kStripeSize); });
+}
+
+TEST_P(FileTimeTest, ATruncateAdvancesTheTimesAfterABackwardStep) {
+  WriteWithFastClocks();
+  ExpectLaterTimes([&] {
+    SF_EXPECT_OK(
+        scenario_.Run(scenario_.client(1).engine().Truncate(OpenFile(1), 0, GetDeadline())));
+  });
+}
+
+TEST_P(FileTimeTest, WritesToAnOpenFileAdvanceTheTimesAcrossSteps) {
+  const EngineFilePtr file = OpenFile(0);
+  for (const Duration offset : {0min, -60min, 60min, 0min, -120min, 120min}) {
+    SetClockOffsets(offset);
+    SampleClock(0);
+    for (int count = 0; count < 2; ++count) ExpectLaterTimes([&] { WriteByte(0, file, 0); });
+  }
+}
+
+TEST_P(FileTimeTest, TheClocksOfClientsAndStorageServersHaveNoEffect) {
+  for (const Duration offset : {60min, -60min}) {
+    scenario_.clients()[0]->SetClockOffset(offset);
+    for (const auto& server : scenario_.servers()) server->SetClockOffset(offset);
+    ExpectLaterTimes([&] { WriteByte(0, OpenFile(0), 0); });
+    EXPECT_LE(GetTimes().first, Duration(scenario_.control_loop().GetUnixTimeNs()) / 1s);
+  }
+}
+
+TEST_P(FileTimeTest, AnOverwriteAdvancesATimeThatWasLoggedAfterItsOpen) {
+  const EngineFilePtr file = OpenFile(1);
+  WriteWithFastClocks();
+  ExpectLaterTimes([&] { WriteByte(1, file, kWholeFile.size); });
+}
+
+// See journal/bugs/slow-clock-keeps-modification-time.md.
+TEST_P(FileTimeTest, AWriteAdvancesATimeThatOnlyOtherServersLoggedAfterItsOpen) {
+  const EngineFilePtr file = OpenFile(1);
+  WriteWithFastClocks();
+  const auto is_distant = [&](std::uint64_t offset) {
+    const ServerId home = scenario_.GetHome(file_, kWholeFile.size).id();
+    return scenario_.GetHome(file_, offset).id() == (home + 2) % config_.server_count;
+  };
+  std::uint64_t offset = 0;
+  while (!is_distant(offset)) offset += kStripeSize;
+  const auto before = GetTimes();
+  WriteByte(1, file, offset);
+  test::ExpectKnownFailure(GetTimes() > before, /*failure=*/false, /*success=*/true);
+}
+
+SF_INSTANTIATE_REDUNDANCY_TEST(FileTimeTest);
+
+}  // namespace
+}  // namespace stripeflow::simulation
