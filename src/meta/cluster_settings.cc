@@ -65,7 +65,8 @@ Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLo
     co_return CreateCluster(operation, loop, initial);
   }
   const std::string& version = format.entries[0].value;
-  if (version == "1" || version == "2" || version == "3" || version == "4" || version == "5") {
+  if (version == "1" || version == "2" || version == "3" || version == "4" || version == "5" ||
+      version == "6") {
     // Its values are valid as they are. The new number keeps older services from starting.
     operation.Watch(kFormatKey, format.entries[0].revision);
     operation.transaction().puts.push_back({kFormatKey, std::to_string(kFormatVersion)});

@@ -14,7 +14,7 @@
 namespace stripeflow::meta {
 
 // Increase it with any change to a key or to a stored type, including the stored replies.
-inline constexpr std::uint32_t kFormatVersion = 6;
+inline constexpr std::uint32_t kFormatVersion = 7;
 
 // In a stored value or reply: the revision of the transaction that writes it.
 inline constexpr Revision kCommitRevision = -1;
