@@ -114,3 +114,14 @@ replaced mechanisms that had caused several:
 - [What the fixes of 0.4.0 cost a checkpoint](costs-0.4.0.md)
 - [Failover and the host engine on 64 machines](machines-0.3.0.md)
 - [64 servers and 4,000 processes on separate machines](full-fan-in.md)
+
+## Losses and wrong answers of 0.4.0
+
+- [How `run` learns of a call that no mount serves](calls-on-dead-mounts.md)
+- [Fences for mapped stores](fences-for-mapped-stores.md)
+- [io_uring offsets that the kernel does not advance](io-uring-offsets.md)
+- [Mapped pages are updated in place](pages-updated-in-place.md)
+- [Records that outlast etcd](restore-witnesses.md)
+- [Stall detection](stall-detection.md)
+- [Two fixes that are built but not applied](unfinished-fixes.md)
+- [The wall clock](wall-clock.md)
