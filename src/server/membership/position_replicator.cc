@@ -53,7 +53,8 @@ void PositionReplicator::NoteViewChange() {
     domains.insert(get_domain(server.id));
   }
   // This spreads the load.
-  if (!peers_.empty()) std::ranges::rotate(peers_, peers_.begin() + own_index % peers_.size());
+  if (!peers_.empty())
+    std::rotate(peers_.begin(), peers_.begin() + own_index % peers_.size(), peers_.end());
   peer_domain_count_ = domains.size();
   changed_.NotifyAll();
 }
@@ -89,7 +90,7 @@ Task<> PositionReplicator::SendToPeer(ServerId peer) {
     const LogPosition position = flushed_position_;
     const Status status = co_await StorePosition(peer, position);
     if (status.ok() && position > replicated_position_) {
-      std::ranges::rotate(peers_, std::ranges::find(peers_, peer));
+      std::rotate(peers_.begin(), std::ranges::find(peers_, peer), peers_.end());
       RaisePosition(position);
     }
     if (status.ok()) break;
