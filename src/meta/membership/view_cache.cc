@@ -113,7 +113,7 @@ Task<Status> ViewCache::Reload() {
     }
     if (server.HasLiveDisk() && server.incarnation > 1 &&
         (earlier == nullptr || !earlier->HasLiveDisk())) {
-      restart_end_time_ = clock_.Now() + settings().GetLeaseDuration();
+      restart_time_ = clock_.Now();
     }
   }
   view_ = std::make_shared<const ClusterView>(std::move(view));

@@ -24,8 +24,10 @@ class ViewCache {
   }
   // The same, as of a read from `store`, which may be an operation's snapshot.
   Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView(KeyValueStore& store);
-  // Whether a restarted server has become live within the last lease duration.
-  bool HasRecentRestart() const { return clock_.Now() < restart_end_time_; }
+  // Whether a restarted server has become live within the last `duration`.
+  bool HasRestartWithin(Duration duration) const {
+    return restart_time_ && clock_.Now() - *restart_time_ < duration;
+  }
   // Whether a disk has just become live again. Others that were down with it may be about to.
   bool HasRecentRecovery() const { return clock_.Now() < recovery_end_time_; }
 
@@ -33,7 +35,7 @@ class ViewCache {
   Task<Status> Reload();
 
   const Clock& clock_;
-  TimePoint restart_end_time_;
+  std::optional<TimePoint> restart_time_;
   TimePoint recovery_end_time_;
   KeyValueStore& store_;
   std::shared_ptr<const ClusterView> view_;

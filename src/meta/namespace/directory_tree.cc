@@ -200,7 +200,7 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
         MergeStriping({request.stripe_size, request.stripe_count},
                       MergeStriping(parent.striping, request.default_striping));
     // A layout is permanent, and the other servers are probably about to start too.
-    if (views_.HasRecentRestart() && LacksMostServers(*view)) {
+    if (views_.HasRestartWithin(GetStartWaitDuration(*view))) {
       co_return MakeError(kMetaUnavailableError,
                           "a new file waits for the servers that are starting");
     }

@@ -80,7 +80,7 @@ void AddAbsentSpares(const ClusterView& view, Layout& layout) {
 
 }  // namespace
 
-bool LacksMostServers(const ClusterView& view) {
+Duration GetStartWaitDuration(const ClusterView& view) {
   Layout layout{.redundancy = Redundancy::kParity};
   std::vector<ServerId> live_servers;
   std::vector<ServerId> down_servers;
@@ -90,9 +90,13 @@ bool LacksMostServers(const ClusterView& view) {
     (server.HasLiveDisk() ? live_servers : down_servers).push_back(server.id);
   }
   const Placement placement(view, layout);
-  return placement.CountDomains(down_servers) > 1 &&
-         (live_servers.size() <= down_servers.size() ||
-          placement.CountDomains(live_servers) < kMinDomainCount);
+  if (placement.CountDomains(down_servers) > 1 &&
+      (live_servers.size() <= down_servers.size() ||
+       placement.CountDomains(live_servers) < kMinDomainCount)) {
+    return view.settings.GetLeaseDuration();
+  }
+  const auto may_be_starting = [&](ServerId id) { return !view.FindServer(id)->IsActing(); };
+  return std::ranges::any_of(down_servers, may_be_starting) ? kHeartbeatInterval / 2 : Duration();
 }
 
 bool LacksDomainOfDownServer(const ClusterView& view, const Layout& layout) {

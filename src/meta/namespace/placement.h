@@ -10,9 +10,10 @@ namespace stripeflow::meta {
 Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t stripe_size,
                             std::uint32_t stripe_count);
 
-// Whether so many servers are down that a new file would have at most half of them, or could not be
-// written after one more loss. The loss of a single failure domain never counts.
-bool LacksMostServers(const ClusterView& view);
+// For how long after a server's restart a new file waits for those that are down. It is a lease if
+// the file would have at most half of the servers, or could not be written after one more loss,
+// which a single lost domain never causes. Otherwise it only covers servers that start together.
+Duration GetStartWaitDuration(const ClusterView& view);
 
 // Whether `layout` has too few domains for a failover, and a server that is down would add one.
 bool LacksDomainOfDownServer(const ClusterView& view, const Layout& layout);
