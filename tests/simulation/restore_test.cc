@@ -766,6 +766,27 @@ TEST_F(RestoreTest, TheRestoreOfTwoDomainsEndsOnceTheLossOfOneIsAccepted) {
   SF_EXPECT_OK(AuditProtection(*scenario_));
 }
 
+TEST_F(RestoreTest, ServersWithoutDomainNamesDoNotFormOneMissingDomain) {
+  config_.server_count = 5;
+  Start();
+  for (const ServerId id : {0, 1, 2}) {
+    GetServer(id).options().failure_domain = fmt::format("host{}", id);
+    RestartServer(id);
+  }
+  SetDraining(3, true);
+  scenario_->RunFor(5s);
+  for (const ServerId id : {0, 1, 2}) GetServer(id).Kill();
+  // Only the two servers without a name save the cancellation.
+  scenario_->Run(scenario_->SetEvacuating(3, false));
+  RestoreWithout({3, 4});
+  scenario_->RunFor(1min);
+  EXPECT_EQ(scenario_->GetView().restore_state, RestoreState::kPending);
+  GetServer(3).Start();
+  GetServer(4).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  EXPECT_FALSE(scenario_->GetView().FindServer(3)->is_draining);
+}
+
 TEST_F(RestoreTest, OneOfTwoDomainsSavesTheCancellationOfADrain) {
   config_.server_count = 4;
   config_.domain_count = 2;

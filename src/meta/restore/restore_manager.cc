@@ -67,7 +67,8 @@ std::map<ServerId, std::string> ListDomains(const MembershipSnapshot& snapshot) 
     if (entry.server.is_removed || entry.shard.state.is_retired) continue;
     names.insert(domains[entry.id] = entry.domain.name);
   }
-  if (names.size() == 1) {
+  // As in the cluster view, by whose domains CheckSnapshotsSaved counts.
+  if (names.size() == 1 || names.contains("")) {
     for (auto& [id, name] : domains) name = std::to_string(id);
   }
   return domains;
