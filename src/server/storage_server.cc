@@ -290,7 +290,7 @@ class StorageServer::Implementation {
     }
     const ServerInfo* self = registration.view.FindServer(options_.server_id);
     if (self != nullptr && self->HasAbsentDisk())
-      co_await SaveFailoverOnPeers(loop_, network_, *membership_, options_);
+      SF_CO_RETURN_IF_ERROR(co_await SaveFailoverOnPeers(loop_, network_, *membership_, options_));
     // The read leases of the previous incarnation are unknown.
     if (incarnation_ > 1) co_await SleepUntil(loop_, lease_expiry);
     SF_CO_RETURN_IF_ERROR(co_await membership_->StartUsingDisk());

@@ -14,8 +14,8 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-Task<> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Membership& membership,
-                           const ServerOptions& options) {
+Task<Status> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Membership& membership,
+                                 const ServerOptions& options) {
   const ClusterView& view = membership.view();
   const SaveSnapshotRequest request{view.revision};
   PeerTable peers(loop, network, options.cluster_key, view);
@@ -30,24 +30,32 @@ Task<> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Membership& 
     saved.NotifyAll();
   };
   TaskScope calls;
+  const TimePoint isolation_time = loop.Now() + view.settings.GetLeaseDuration();
   while (true) {
     if (peers.view().revision != view.revision) peers.Update(view);
     // If all servers have the same name, each disk is a domain.
     const bool has_domains = view.CountDomains() > 1;
     const auto get_domain = [&](ServerId id) { return has_domains ? view.GetDomain(id) : id; };
     std::set<DomainId> domains;
+    std::set<DomainId> live_domains;
     const std::size_t first_index = loop.GenerateRandom() % view.servers.size();
     for (std::size_t step = 0; step < view.servers.size(); ++step) {
       const ServerInfo& peer = view.servers[(first_index + step) % view.servers.size()];
       const DomainId domain = get_domain(peer.id);
       if (peer.shard.is_rebuilt || domain == get_domain(options.server_id)) continue;
       domains.insert(domain);
+      if (peer.HasLiveDisk()) live_domains.insert(domain);
       if (peer.HasLiveDisk() && !saved_domains.contains(domain) &&
           called_domains.size() < kConcurrentCallCount && called_domains.insert(domain).second) {
         calls.Spawn(call_peer(peer.id, domain));
       }
     }
-    if (saved_domains.size() >= std::min(kFailoverWitnessCount, domains.size())) co_return;
+    if (saved_domains.size() >= std::min(kFailoverWitnessCount, domains.size())) co_return Status();
+    // The host's own domain is all that an isolated owner reaches.
+    if (loop.Now() >= isolation_time && saved_domains.size() <= 1 && live_domains.size() > 2) {
+      co_return MakeError(kShardMovedError, "server={} cannot reach the other domains",
+                          options.acting_owner);
+    }
     co_await saved.WaitUntil(loop.Now() + kRetryDelay);
   }
 }
