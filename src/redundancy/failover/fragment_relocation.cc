@@ -37,7 +37,8 @@ std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState&
   return servers;
 }
 
-// The probability of each server is proportional to its free space, so that they fill up together.
+}  // namespace
+
 ServerId ChooseByFreeSpace(EventLoop& loop, const std::vector<ServerId>& servers,
                            const std::map<ServerId, std::uint64_t>& spare_bytes) {
   ServerId chosen = kNoServer;
@@ -49,8 +50,6 @@ ServerId ChooseByFreeSpace(EventLoop& loop, const std::vector<ServerId>& servers
   }
   return chosen;
 }
-
-}  // namespace
 
 std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState& state,
                                              const std::vector<ServerId>& candidates,

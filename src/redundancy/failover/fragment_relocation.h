@@ -8,6 +8,10 @@
 // Stores the fragments of a shard that has an acting owner at delegates.
 namespace stripeflow {
 
+// The probability of each server is proportional to its free space, so that they fill up together.
+ServerId ChooseByFreeSpace(EventLoop& loop, const std::vector<ServerId>& servers,
+                           const std::map<ServerId, std::uint64_t>& spare_bytes);
+
 // Proposes a delegate among `candidates` for each of `keys`. It prefers one that has spare
 // bytes and leaves the fragment's group in distinct failure domains, so that the group need not be
 // replaced.

@@ -458,7 +458,8 @@ Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
   }
   auto first = std::ranges::find(holders, members.front().preferred_holder);
   if (first == holders.end())
-    first = holders.begin() + context_.loop.GenerateRandom() % holders.size();
+    first =
+        std::ranges::find(holders, ChooseByFreeSpace(context_.loop, holders, state_.spare_bytes));
   std::rotate(holders.begin(), first, holders.end());
   Status status;
   for (const ServerId holder : holders) {
