@@ -16,7 +16,3 @@ Its cost: with one of two domains down, changes of metadata and locks wait.
 | `EtcdMemberTest.TheCurrentMemberIsKeptBesideARestartedOldOne` | The member waits, but `--force-new-cluster` then reports a rollback. |
 
 The mount, fault, client and installation suites have not run with it.
-
-## Freeing beside a paused server: `experiments/early_rebuild`
-
-It starts the rebuild early when overwritten data waits for an absent disk. In seed 451 of 600, a server stayed `starting`; that is undiagnosed.

@@ -2,7 +2,7 @@
 
 Trigger: two servers are filled to 60% with groups of two stripe units. One of the three others
 is paused with failover off, and one unit of each group is overwritten. Only a pass can free
-those, and it needs the paused server, so the writes get ENOSPC.
+those, and it needs the paused server, so the writes wait for it until their timeout.
 
 --control pauses no server.
 """

@@ -38,13 +38,23 @@ std::size_t CountDomainsWithDisk(const ClusterView& view, const Layout& layout) 
 
 ShardRebuild::ShardRebuild(RedundancyContext& context)
     : context_(context), window_permits_(context.loop, [this] { return GetWindowWeightLimit(); }) {
+  context.HandleCalls(*this, &ShardRebuild::HandleStartRebuild);
   if (context.HasAbsentDisk() || (context.IsActing() && context.GetRecordLoss()))
     tasks_.Spawn(Run());
 }
 
+Task<Result<EmptyReply>> ShardRebuild::HandleStartRebuild(StartRebuildRequest request) {
+  if (request.incarnation == context_.options.incarnation && !std::exchange(is_requested_, true)) {
+    spdlog::info("shard={} skips its rebuild delay: overwritten data is filling another server",
+                 context_.server_id());
+  }
+  co_return EmptyReply();
+}
+
 Task<> ShardRebuild::Run() {
   EventLoop& loop = context_.loop;
-  while (!context_.GetShardState().is_rebuild_due) co_await SleepFor(loop, kHeartbeatInterval / 4);
+  while (!context_.GetShardState().is_rebuild_due && !is_requested_)
+    co_await SleepFor(loop, kHeartbeatInterval / 4);
   const std::string name = fmt::format("the rebuild of shard={}", context_.server_id());
   co_await RetryUntilDone(context_, name, [this] { return CheckFreeSpace(); });
   spdlog::info("{} starts", name);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/rebuild_messages.h"
 #include "redundancy/context.h"
 #include "redundancy/weighted_semaphore.h"
 
@@ -14,6 +15,7 @@ class ShardRebuild {
   explicit ShardRebuild(RedundancyContext& context);
 
  private:
+  Task<Result<EmptyReply>> HandleStartRebuild(StartRebuildRequest request);
   Task<> Run();
   // ENOSPC unless the survivors have room for the data of the absent disks.
   Task<Status> CheckFreeSpace();
@@ -32,6 +34,7 @@ class ShardRebuild {
   Task<Status> CopyMarks(const ListedFile& file);
 
   RedundancyContext& context_;
+  bool is_requested_ = false;
   WeightedSemaphore window_permits_;                // In fragments of this shard.
   std::optional<TimePoint> next_measurement_time_;  // Unset before the first one.
   std::vector<ListedFile> unreadable_files_;

@@ -1,7 +1,5 @@
 #include "redundancy/space/full_disk_check.h"
 
-#include "redundancy/reconciler/fragment_window.h"
-
 namespace stripeflow {
 namespace {
 
@@ -16,6 +14,12 @@ constexpr int kMaxExchangeStallCount = 8;
 Status FullDiskCheck::CheckDiskStaysFull(TimePoint start_time, TimePoint deadline) {
   const TimePoint now = context_.loop.Now();
   deadline = std::min(deadline, start_time + context_.settings.GetVersionLifetime());
+  if (now < blocked_space_.blocked_end_time()) {
+    return MakeError(kRetryError,
+                     "the disk is full, and overwritten data waits for unavailable server={}",
+                     blocked_space_.blocking_server());
+  }
+  start_time = std::max(start_time, blocked_space_.blocked_end_time());
   // ENOSPC tells the caller more than a timeout would. The second half of the write's time is for
   // the client's last backoff, and for its parity.
   if (start_time <= full_time_ || now - start_time >= deadline - now) return {};
@@ -46,19 +50,15 @@ Task<Result<bool>> FullDiskCheck::FindReclaimableSpace() {
   if (has_exchanged_within(1)) co_return true;
   co_await tracker_.RunAllJobs();
   if (has_freed_space() || has_exchanged_within(kMaxExchangeStallCount)) co_return true;
-  auto ranges = tracker_.ListPendingRanges();
+  const auto ranges = tracker_.ListPendingRanges();
   if (!ranges) co_return true;
+  const auto limit = static_cast<std::uint64_t>(kMinDeadFraction * initial.capacity_bytes);
   std::uint64_t dead_bytes = 0;
-  for (auto& [file, range] : *ranges) {
-    while (range.start < range.end) {
-      const Result<LocalWindow> window =
-          co_await ListWindow(store, file, context_.server_id(), range, context_.options.page_size);
-      if (window.status().code() == ESTALE) break;
-      SF_CO_RETURN_IF_ERROR(window.status());
-      dead_bytes += window->dead_bytes;
-      if (dead_bytes >= kMinDeadFraction * initial.capacity_bytes) co_return true;
-      range.start = window->end;
-    }
+  for (const auto& [file, range] : *ranges) {
+    SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                           co_await CountDeadBytes(context_, file, range, limit - dead_bytes));
+    dead_bytes += size;
+    if (dead_bytes >= limit) co_return true;
   }
   co_return has_freed_space();
 }
