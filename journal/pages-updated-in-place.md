@@ -18,7 +18,7 @@ My first version wrote the pages back before each update. Two mounts deadlocked 
 | Other cause of a drop | Replacement |
 |---|---|
 | The limit of the copies | An evicted copy leaves a hash that is linear in the bytes. Prefix sums then find, in one pass, the combination of the file's and the kernel's bytes that has this hash. Interleaved changes give `EIO`. |
-| `splice` and `sendfile` | `POSIX_FADV_DONTNEED` drops the pages that are neither mapped nor pinned. The others give `EINVAL`. |
+| `splice` and `sendfile` | [Stores wait](splice-of-mapped-pages.md) while the front inode has the page. |
 | `SEEK_DATA` | A write-back. |
 | An extension within the last page | An update after the inode's size is raised. |
 

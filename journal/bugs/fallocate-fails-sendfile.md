@@ -8,6 +8,7 @@
 
 **Fix:** `fallocate` drops no page of its own, since it changes no byte.
 A second such test showed the same cycle for an extension, through the page fault of a mapping. A fault now [never waits for `sendfile`](sendfile-misses-store.md).
+The in-place update of an extended page brought it back, since it dropped the front inode's page too. It now changes only the backing inode.
 
 **Cost:** None.
 

@@ -18,7 +18,7 @@ request that the mount could answer.
 The backing file shares the descriptor's handle, so a mapping still keeps a `flock` and an unlinked file.
 It is no direct file, so `mmap` [drops no pages](read-into-mapping.md) any more.
 
-On Linux 7.3, `splice` reads the front inode's pages, and a store sends no request. So a fault drops those, and `splice` [refuses a mapped page](../pages-updated-in-place.md).
+On Linux 7.3, `splice` reads the front inode's pages, and a store sends no request. So a fault drops those, and `splice` [delays the stores to a mapped page](../splice-of-mapped-pages.md).
 
 **Other mounts.** The kernel grants passthrough only with `CAP_SYS_ADMIN`. Without it, `MAP_SHARED` gives `ENODEV`, and writes are parallel.
 Release 0.4.0 took the first option there, but each `mmap` could still [lose a read's bytes](read-into-mapping.md).

@@ -470,7 +470,7 @@ TEST_F(MappedFileTest, ACopyKeepsTheStoresToOtherBytesOfItsPage) {
   EXPECT_TRUE(ReadAt(other_, 0, 500) == std::string(500, 'x'));
 }
 
-TEST_F(MappedFileTest, ReadsAndCopiesOfTheSameMountSeeEachStore) {
+TEST_F(MappedFileTest, ReadsCopiesAndSendfileOfTheSameMountSeeEachStore) {
   std::string expected = GenerateText(64 * kKiB, 1);
   WriteAt(file_, 0, expected);
   const FileDescriptor target = OpenFile(GetPath("target"));
@@ -483,8 +483,25 @@ TEST_F(MappedFileTest, ReadsAndCopiesOfTheSameMountSeeEachStore) {
   for (int round = 0; round < 10; ++round) {
     store(0);
     off_t offset = 0;
-    ASSERT_EQ(::copy_file_range(file_.get(), &offset, target.get(), nullptr, 1, 0), 1);
+    ASSERT_EQ(round < 5 ? ::sendfile(target.get(), file_.get(), &offset, 1)
+                        : ::copy_file_range(file_.get(), &offset, target.get(), nullptr, 1, 0),
+              1);
     ASSERT_EQ(ReadAt(target, round, 1), expected.substr(0, 1));
+  }
+}
+
+TEST_F(MappedFileTest, SendfileCopiesAFileWithLoadedAndStoredPages) {
+  std::string expected = GenerateText(4 * kMiB + 100, 1);
+  WriteAt(other_, 0, expected);
+  SharedMapping mapping(file_, expected.size(), kReadWrite);
+  ASSERT_EQ(mapping.data()[kMiB], expected[kMiB]);
+  for (std::size_t round = 0; round < 3; ++round) {
+    for (std::size_t offset = 3 * kMiB + round; offset < expected.size(); offset += 16 * kKiB)
+      mapping.data()[offset] = ++expected[offset];
+    const FileDescriptor target(::memfd_create("target", MFD_CLOEXEC));
+    off_t offset = 0;
+    ASSERT_EQ(::sendfile(target.get(), file_.get(), &offset, 8 * kMiB), std::ssize(expected));
+    ASSERT_TRUE(ReadAt(target, 0, 8 * kMiB) == expected) << "round=" << round;
   }
 }
 
@@ -495,7 +512,7 @@ TEST_F(MappedFileTest, StoresSurviveAConcurrentSendfileOfTheirPage) {
   SharedMapping mapping(file_, text.size(), kReadWrite);
   const std::jthread sender = RunRepeatedly([&] {
     off_t offset = 0;
-    EXPECT_TRUE(::sendfile(target.get(), file_.get(), &offset, 1) == 1 || errno == EINVAL);
+    EXPECT_EQ(::sendfile(target.get(), file_.get(), &offset, 1), 1);
   });
   for (std::size_t offset = 0; offset < text.size(); ++offset) {
     mapping.data()[offset] = text[offset];
@@ -505,14 +522,13 @@ TEST_F(MappedFileTest, StoresSurviveAConcurrentSendfileOfTheirPage) {
   EXPECT_TRUE(ReadAt(other_, 0, kMiB) == text);
 }
 
-TEST_F(MappedFileTest, SendfileMissesNoStoreDuringAnotherSendfile) {
+TEST_F(MappedFileTest, SendfileSeesEachStoreDuringAnotherSendfile) {
   WriteAt(file_, 0, "-");
   const auto send_byte = [&] {
     const FileDescriptor target(::memfd_create("target", MFD_CLOEXEC));
     off_t offset = 0;
-    if (::sendfile(target.get(), file_.get(), &offset, 1) == 1) return ReadAt(target, 0, 1);
-    EXPECT_EQ(errno, EINVAL);
-    return ReadAt(file_, 0, 1);
+    EXPECT_EQ(::sendfile(target.get(), file_.get(), &offset, 1), 1);
+    return ReadAt(target, 0, 1);
   };
   SharedMapping mapping(file_, 1, kReadWrite);
   const std::jthread sender = RunRepeatedly(send_byte);
@@ -948,7 +964,7 @@ TEST_P(UntracedMappingTest, PinnedPagesSurviveEachCallOnTheirFile) {
   EXPECT_EQ(::ftruncate(file_.get(), 11), 0);
   EXPECT_EQ(::lseek(file_.get(), 0, SEEK_DATA), 0);
   const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
-  EXPECT_TRUE(::sendfile(copy.get(), file_.get(), nullptr, 1) == 1 || errno == EINVAL);
+  EXPECT_EQ(::sendfile(copy.get(), file_.get(), nullptr, 1), 1);
   first_mount().Resume();
   reader.join();
   const std::string expected("readslr-LR\0", 11);

@@ -206,25 +206,22 @@ TEST_F(SizeTest, SeekEndFollowsAnotherMountsTruncateDuringOverwrites) {
 // `run` also reports a failed request that the kernel repeats with success.
 TEST_F(SizeTest, SendfileOfTheLastPageSucceedsDuringFallocate) {
   constexpr const char* kProgram = R"py(
-import errno, mmap, os, sys, time
+import mmap, os, sys, time
 from concurrent.futures import ThreadPoolExecutor
 executor, output, copy = ThreadPoolExecutor(2), os.memfd_create("output"), os.memfd_create("copy")
 def allocate_sizes(sizes):
     for size in sizes: os.posix_fallocate(file, 0, size)
 def read_mapping():
-    while is_mapped and not allocations.done(): os.pwrite(copy, mapping, 0); time.sleep(0.0005)
+    while not allocations.done(): os.pwrite(copy, mapping, 0); time.sleep(0.0005)
 for index in range(150):
     file = os.open(sys.argv[1] + str(index), os.O_RDWR | os.O_CREAT)
     os.write(file, b"text")
     mapping = mmap.mmap(file, 4, mmap.MAP_PRIVATE)
     assert mapping[:] == b"text"
-    is_mapped = index % 3 == 0
-    if not is_mapped: mapping.close()
     allocations = executor.submit(allocate_sizes, (10, 20, 30) if index >= 100 else (1, 1, 1))
     reads = executor.submit(read_mapping)
     time.sleep(index % 10 / 2000)
-    try: assert os.sendfile(output, file, 0, 4) == 4
-    except OSError as error: assert is_mapped and error.errno == errno.EINVAL
+    assert os.sendfile(output, file, 0, 4) == 4
     allocations.result(), reads.result())py";
   EXPECT_TRUE(IsOk(RunCommand({STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "python3", "-c",
                                kProgram, GetPath("file")})));

@@ -7,13 +7,13 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <chrono>
 #include <csignal>
 #include <tuple>
 
+#include "fuse/connection/child_process.h"
 #include "fuse/connection/handshake.h"
 
 namespace stripeflow::mount {
@@ -51,18 +51,9 @@ FileDescriptor CloneDevice(int fuse_descriptor) {
 
 // Returns like fork. The child keeps only the given descriptors, which may be -1.
 pid_t StartChild(int abort_file, int fuse_descriptor) {
-  const pid_t process_id = ::fork();
-  if (process_id != 0) return process_id;
-  sigset_t signals;
-  ::sigfillset(&signals);
-  ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-  ::prctl(PR_SET_NAME, "sf-fuse-abort");
-  ::prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
-  if (::dup2(abort_file, kAbortFile) < 0) ::close(kAbortFile);
-  if (::dup2(fuse_descriptor, kFuseDevice) < 0) ::close(kFuseDevice);
-  // It must not keep the mount's own FUSE device open, nor its working directory in use.
-  if (::syscall(SYS_close_range, kFuseDevice + 1, ~0U, 0) != 0 || ::chdir("/") != 0) ::_exit(1);
-  return 0;
+  const pid_t process_id = StartChildProcess("sf-fuse-abort", abort_file, fuse_descriptor);
+  if (process_id == 0) ::prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
+  return process_id;
 }
 
 void WaitForParentDeath(pid_t parent_id, bool returns_after_abort) {
@@ -111,9 +102,7 @@ AbortProcess::AbortProcess(dev_t device, const DeadMountService& service)
 
 AbortProcess::~AbortProcess() {
   std::ignore = ::write(abort_file_.get(), "1", 1);
-  if (process_id_ < 0) return;
-  ::kill(process_id_, SIGKILL);
-  ::waitpid(process_id_, nullptr, 0);
+  StopChildProcess(process_id_);
 }
 
 }  // namespace stripeflow::mount

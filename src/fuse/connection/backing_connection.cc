@@ -78,6 +78,7 @@ Status BackingConnection::Start(int front_descriptor, RequestBufferPool& buffers
     return MakeSystemError("FUSE passthrough");
   front_descriptor_ = front_descriptor;
   abort_process_.emplace(connection_.device, front_descriptor);
+  write_back_process_.emplace(root_.get());
   reader_.emplace(session_.get(), buffers, kReaderThreadCount, [] {});
   registration_thread_ = std::jthread(std::bind_front(&BackingConnection::RunRegistrations, this));
   return {};

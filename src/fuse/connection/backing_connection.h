@@ -10,6 +10,7 @@
 #include "fuse/connection/handshake.h"
 #include "fuse/connection/request_reader.h"
 #include "fuse/inodes/kernel_inode.h"
+#include "fuse/pages/write_back_process.h"
 
 namespace stripeflow::mount {
 
@@ -30,6 +31,7 @@ class BackingConnection {
   void Disconnect();
 
   const KernelConnection& connection() const { return connection_; }
+  const WriteBackProcess& write_back_process() const { return *write_back_process_; }
   // Thread-safe. It blocks on a lookup request.
   Result<BackingId> RegisterFile(FileId file);
 
@@ -48,6 +50,7 @@ class BackingConnection {
   std::deque<Registration> registrations_;
   std::jthread registration_thread_;
   std::optional<AbortProcess> abort_process_;
+  std::optional<WriteBackProcess> write_back_process_;
   std::optional<RequestReader> reader_;
 };
 

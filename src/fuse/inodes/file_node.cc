@@ -28,7 +28,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       fragmented_write_back_mutex(link.loop(), 1),
       truncate_mutex(link.loop(), 1),
       write_behind(link, budget, file),
-      mapped_pages(link, kernel.executor, *this),
+      mapped_pages(link, kernel, *this),
       link_(link),
       last_info_(info),
       permissions_(Permissions::FromFile(info)),

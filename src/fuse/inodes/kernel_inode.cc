@@ -190,16 +190,6 @@ std::optional<PageMap> KernelInode::ReadCachedPages(Extent extent) const {
   return std::move(*pages);
 }
 
-bool KernelInode::EvictUnusedPages(Extent extent) const {
-  const auto evict = [extent](int descriptor) {
-    return ::posix_fadvise(descriptor, static_cast<off_t>(extent.offset),
-                           static_cast<off_t>(extent.size), POSIX_FADV_DONTNEED) == 0;
-  };
-  if (!RunOnFile(evict, /*has_timeout=*/true, O_RDONLY)) return false;
-  const std::optional<PageMap> pages = ReadCachedPages(extent);
-  return pages && std::ranges::all_of(*pages, [](const auto& page) { return page.second.empty(); });
-}
-
 bool KernelInode::Invalidate(std::int64_t offset, std::int64_t size) const {
   const fuse_notify_inval_inode_out range{.ino = file_, .off = offset, .len = size};
   return SendNotification(connection_.descriptor, FUSE_NOTIFY_INVAL_INODE, range) == 0;

@@ -67,7 +67,7 @@ class KernelInode {
   // size to the end of `data`, and caches each absent page that it fills.
   bool StoreBytes(std::uint64_t offset, ByteView data) const;
 
-  // The next six make system calls on the file, through the hidden directory. If the mount
+  // The next five make system calls on the file, through the hidden directory. If the mount
   // point no longer leads to this mount, they need a descriptor of `opener_thread_id`.
 
   // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
@@ -84,8 +84,6 @@ class KernelInode {
   // Returns the cached pages of the aligned `extent` in a backing inode, by offset. Each ends at
   // the inode's size, so those past it are empty. Returns nullopt if it could not try.
   std::optional<PageMap> ReadCachedPages(Extent extent) const;
-  // Drops those that are not mapped, pinned or dirty. Returns whether none remains.
-  bool EvictUnusedPages(Extent extent) const;
 
  private:
   bool Invalidate(std::int64_t offset, std::int64_t size) const;

@@ -36,10 +36,14 @@ Task<Status> GetBackingAttributes(Shard& shard, Request& request, FileId id) {
 Task<Status> OpenBackingFile(Shard& shard, Request& request, FileId id) {
   const std::shared_ptr<FileNode> node = shard.files().Find(id);
   fuse_file_info file{};
-  file.fh = node ? node->backing.FindExpectedOpen(request.caller().pid) : 0;
-  if (file.fh == 0)
-    co_return MakeError(EACCES, "pid={} has not opened file={}", request.caller().pid, id);
-  node->backing.RemoveExpectedOpen(file.fh);
+  const pid_t thread_id = request.caller().pid;
+  file.fh = node ? node->backing.FindExpectedOpen(thread_id) : 0;
+  if (file.fh != 0) {
+    node->backing.RemoveExpectedOpen(file.fh);
+  } else if (node && shard.mount().connection().backing->write_back_process().IsWorker(thread_id)) {
+    file.fh = node->mapped_pages.store_blocker().FindWorkerHandle();
+  }
+  if (file.fh == 0) co_return MakeError(EACCES, "pid={} has not opened file={}", thread_id, id);
   ++shard.files().GetHandle(file.fh).kernel_file_count;
   file.keep_cache = 1;
   if (request.Reply(fuse_reply_open, &file)) co_return Status();
@@ -52,7 +56,7 @@ Task<Status> ReadBackingPages(Shard& shard, Request& request, std::uint64_t hand
   // A read must reach this shard, which first writes back the stores.
   if (!node->backing.is_mapped()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   node->backing.RecordPageRead();
-  return ReadPages(shard, request, node, extent, /*is_backing_read=*/true);
+  return ReadPages(shard, request, handle_id, extent, /*is_backing_read=*/true);
 }
 
 Task<Status> WriteBackingPages(Shard& shard, Request& request, WriteCall call) {

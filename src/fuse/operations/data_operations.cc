@@ -184,7 +184,7 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   }
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   if (call.fills_page_cache())
-    co_return co_await ReadPages(shard, request, handle.node, call.extent,
+    co_return co_await ReadPages(shard, request, handle.id, call.extent,
                                  /*is_backing_read=*/false);
   if (call.ring_guard) {
     const TransferRequest transfer{.extent = call.extent, .flags = call.flags};

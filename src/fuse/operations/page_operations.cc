@@ -11,17 +11,11 @@ namespace {
 constexpr Duration kFirstReadTimeout = kNoticeTimeout / 4;
 constexpr int kMaxLoweringFailureCount = 2;
 
-// A store to a mapping sends no request, so it would leave that page of the front inode outdated.
-// splice and sendfile pass the error on, and their callers then use read.
-bool RefuseIfMapped(Request& request, const KernelPages::Transfer& transfer) {
-  if (transfer.is_mapped) request.ReplyStatus(EINVAL);
-  return !request.is_pending();
-}
-
 }  // namespace
 
-Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
-                       Extent extent, bool is_backing_read) {
+Task<Status> ReadPages(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent,
+                       bool is_backing_read) {
+  const std::shared_ptr<FileNode> node = shard.files().GetHandle(handle_id).node;
   const KernelConnection& front = shard.mount().connection();
   const TimePoint start_time = shard.loop().Now();
   Duration timeout = kFirstReadTimeout;
@@ -29,24 +23,32 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
       extent, is_backing_read ? &front.backing->connection() : &front, start_time + timeout});
   const auto end_transfer = node->pages.BeginTransfer(transfer);
   co_await shard.change_monitor().BeginPageRead(*node, extent);
-  if (!is_backing_read) {
-    co_await node->mapped_pages.PrepareFrontRead(*transfer);
-    if (RefuseIfMapped(request, *transfer)) co_return Status();
-  }
+  if (!is_backing_read) node->mapped_pages.RecordFrontRead();
+  StoreBlocker& blocker = node->mapped_pages.store_blocker();
+  StoreBlocker::BlockPtr block;
   KernelSize& kernel_size = is_backing_read ? node->backing.kernel_size() : node->kernel_size;
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
   const pid_t thread_id = request.caller().pid;
   std::optional<std::uint64_t> size;
   int failure_count = 0;
-  while (!size || transfer->is_outdated) {
-    if (std::exchange(transfer->is_outdated, false))
-      transfer->deadline = shard.loop().Now() + (timeout *= 2);
+  const auto is_current = [&] {
+    return !transfer->is_outdated && (is_backing_read || blocker.AreStoresBlocked(extent, block));
+  };
+  while (!size || !is_current()) {
+    if (transfer->is_outdated || size) transfer->deadline = shard.loop().Now() + (timeout *= 2);
+    transfer->is_outdated = false;
+    block.reset();
     co_await DrainBeforeRead(*node, extent);
-    if (is_backing_read) SF_CO_RETURN_IF_ERROR(co_await node->mapped_pages.PrepareRead(extent));
+    if (is_backing_read) {
+      SF_CO_RETURN_IF_ERROR(co_await node->mapped_pages.PrepareRead(extent));
+    } else {
+      SF_CO_ASSIGN_OR_RETURN(block, co_await blocker.BlockStores(extent, handle_id, timeout));
+    }
     SF_CO_ASSIGN_OR_RETURN(const ByteView data,
                            co_await ReadData(shard.link(), node->file, extent, buffer.get()));
     size = kernel_size.LimitPageRead(thread_id, extent, data.size());
     if (size) continue;
+    block.reset();
     kernel_size.RecordReader(thread_id);
     SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize(kernel_size));
     if (is_lowered) {
@@ -66,11 +68,10 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
   if (is_backing_read) {
     node->mapped_pages.RecordRead(extent.offset, {buffer.get(), extent.size}, *size,
                                   shard.mount().mapping_registry());
-  } else if (RefuseIfMapped(request, *transfer)) {
-    co_return Status();
   }
   shard.mount().loads().Record(request.caller(), {.read_byte_count = *size});
   request.ReplyBytes({buffer.get(), *size});
+  blocker.FinishRead(std::move(block), thread_id);
   co_return Status();
 }
 
@@ -81,7 +82,9 @@ Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
   const auto transfer =
       std::make_shared<KernelPages::Transfer>(KernelPages::Transfer{call.GetKernelExtent()});
   const auto end_transfer = node.pages.BeginTransfer(transfer);
-  SF_CO_RETURN_IF_ERROR(co_await node.mapped_pages.WriteBack(*transfer, call.data));
+  const Status status = co_await node.mapped_pages.WriteBack(*transfer, call.data);
+  co_await node.mapped_pages.store_blocker().DelayWriteBack(transfer->extent);
+  SF_CO_RETURN_IF_ERROR(status);
   co_await shard.change_monitor().FinishWriteBack(node);
   request.Reply(fuse_reply_write, call.data.size());
   co_return Status();

@@ -22,6 +22,7 @@ std::uint64_t GetDiscardEnd(Extent extent) { return extent.size == 0 ? UINT64_MA
 KernelPages::KernelPages(const KernelAccess& access, FileId file)
     : access_(access),
       file_(file),
+      transfer_begun_(access.loop),
       transfer_ended_(access.loop),
       threads_(access.loop, kMaxThreadCount),
       transfer_threads_(access.loop, kMaxTransferThreadCount) {}
@@ -53,15 +54,37 @@ Task<> KernelPages::DiscardFront(Extent extent, Callback on_delay) {
 }
 
 Task<> KernelPages::DiscardIdleFront(Extent extent) {
-  std::vector<Part> parts = SplitAtTransfers(access_.connection, extent);
-  std::erase_if(parts, [](const Part& part) { return part.transfer != nullptr; });
-  // It takes no permit, whose holders may be waiting for the caller's pages.
-  for (const Part& part : parts) {
-    const auto discard = [inode = KernelInode(access_.connection, file_), range = part.extent] {
-      return inode.DiscardPages(range.offset, range.size);
+  std::vector<Extent> parts = SubtractFrontReads({extent});
+  for (bool is_done = false; !is_done;) {
+    const auto discard = [inode = KernelInode(access_.connection, file_), parts] {
+      for (const Extent part : parts) inode.DiscardPages(part.offset, part.size);
+      return true;
     };
-    co_await RunOnExecutor(access_.loop, access_.executor, discard);
+    TaskScope scope;
+    // It takes no permit, whose holders may be waiting for the caller's pages.
+    scope.Spawn(RunOnExecutor(access_.loop, access_.executor, discard), [&](bool /*result*/) {
+      is_done = true;
+      transfer_begun_.NotifyAll();
+    });
+    // A read locks its pages before its request arrives, and may then wait for the caller.
+    while (!is_done && SubtractFrontReads(parts) == parts) co_await transfer_begun_.Wait();
+    parts = SubtractFrontReads(parts);
   }
+}
+
+std::vector<Extent> KernelPages::SubtractFrontReads(const std::vector<Extent>& extents) const {
+  std::vector<Extent> result;
+  for (const Extent extent : extents) {
+    std::uint64_t offset = extent.offset;
+    for (const TransferPtr& transfer : ListTransfers(extent)) {
+      if (transfer->read_connection != &access_.connection) continue;
+      if (offset < transfer->extent.offset)
+        result.push_back({offset, transfer->extent.offset - offset});
+      offset = std::max(offset, transfer->extent.end());
+    }
+    if (offset < extent.end()) result.push_back({offset, extent.end() - offset});
+  }
+  return result;
 }
 
 Task<> KernelPages::Update(Extent extent) {
@@ -144,6 +167,10 @@ Task<bool> KernelPages::WaitForRead(TransferPtr transfer) {
     co_await transfer_ended_.WaitUntil(transfer->deadline);
   }
   co_return true;
+}
+
+Task<> KernelPages::WaitForEnd(TransferPtr transfer) {
+  while (!transfer->has_ended) co_await transfer_ended_.Wait();
 }
 
 Task<> KernelPages::RunDiscard(const KernelConnection& connection, Part part, Promise<bool> done) {

@@ -22,7 +22,6 @@ class KernelPages {
     TimePoint deadline = TimePoint::max();
     // A Discard has left out the pages of this read, which must be repeated.
     bool is_outdated = false;
-    bool is_mapped = false;  // A read for a writable mapping has overlapped it.
     bool has_ended = false;
   };
   using TransferPtr = std::shared_ptr<Transfer>;
@@ -73,9 +72,11 @@ class KernelPages {
   bool HasBackingRead(Extent extent) const;
   // Returns true once the read has ended. At its deadline, marks it as outdated and returns false.
   Task<bool> WaitForRead(TransferPtr transfer);
+  Task<> WaitForEnd(TransferPtr transfer);
 
   // The transfer lasts until the result is destroyed.
   auto BeginTransfer(const std::shared_ptr<Transfer>& transfer) {
+    transfer_begun_.NotifyAll();
     return ScopeExit([this, entry = transfers_.emplace(transfer->extent.offset, transfer)] {
       entry->second->has_ended = true;
       transfers_.erase(entry);
@@ -91,6 +92,7 @@ class KernelPages {
   };
 
   std::vector<Part> SplitAtTransfers(const KernelConnection& connection, Extent extent) const;
+  std::vector<Extent> SubtractFrontReads(const std::vector<Extent>& extents) const;
   void StartDiscards(const KernelConnection& connection, Extent extent,
                      std::vector<Promise<bool>>& results);
   Task<> RunDiscard(const KernelConnection& connection, Part part, Promise<bool> done);
@@ -102,6 +104,7 @@ class KernelPages {
   std::uint64_t read_count_ = 0;
   std::uint64_t discarded_read_count_ = 0;
   std::multimap<std::uint64_t, TransferPtr> transfers_;  // By offset.
+  Condition transfer_begun_;
   Condition transfer_ended_;
   Semaphore threads_;
   Semaphore transfer_threads_;  // For the pages of transfers.

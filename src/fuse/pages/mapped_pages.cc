@@ -17,14 +17,15 @@ constexpr Duration kDelayInterval = kNoticeTimeout / 5;
 
 }  // namespace
 
-MappedPages::MappedPages(ClusterLink& link, Executor& executor, FileNode& node)
+MappedPages::MappedPages(ClusterLink& link, const KernelAccess& kernel, FileNode& node)
     : link_(link),
-      executor_(executor),
+      executor_(kernel.executor),
       node_(node),
       update_lock_(link.loop()),
       copy_lock_(link.loop()),
       state_changed_(link.loop()),
-      fence_(link, node) {
+      fence_(link, node),
+      store_blocker_(kernel, node) {
   node.pages.SetUpdater(this);
   node.backing.pages().SetUpdater(this);
   node.backing.SetExtensionHandler([this] { return CompleteExtensions(); });
@@ -45,30 +46,9 @@ std::uint64_t MappedPages::GetTruncatedOffset(std::uint64_t size) const {
   return cuts_last_page ? size : RoundToPages({0, size}).end();
 }
 
-Task<> MappedPages::PrepareFrontRead(KernelPages::Transfer& transfer) {
-  const Extent extent = transfer.extent;
-  has_front_pages_ = true;
-  transfer.is_mapped |= node_.read_write_count != 0 && node_.pages.HasBackingRead(extent);
-  if (transfer.is_mapped || node_.page_copies.ListPages(extent).empty()) co_return;
-  const std::uint64_t store_count = store_count_;
-  const auto is_in_use = [&] {
-    return update_lock_.IsLocked(extent) || copy_lock_.IsLocked(extent);
-  };
-  transfer.is_mapped = is_in_use();
-  const auto evict = [inode = node_.backing.GetInode(), extent] {
-    return inode.EvictUnusedPages(extent);
-  };
-  const bool is_evicted = co_await RunOnExecutor(link_.loop(), executor_, evict);
-  transfer.is_mapped |= !is_evicted || is_in_use() || store_count != store_count_;
-  if (!transfer.is_mapped) node_.page_copies.RemovePages(extent);
-}
-
 Task<Status> MappedPages::PrepareRead(Extent extent) {
   if (node_.read_write_count == 0) co_return Status();
-  if (has_front_pages_) {
-    for (const auto& transfer : node_.pages.ListTransfers(extent)) transfer->is_mapped = true;
-    co_await node_.pages.DiscardIdleFront(extent);
-  }
+  if (has_front_pages_) co_await node_.pages.DiscardIdleFront(extent);
   co_return co_await fence_.PrepareRead(extent);
 }
 
@@ -319,7 +299,6 @@ Task<MappedPages::Outcome> MappedPages::TryUpdate(Extent extent) {
   });
   const Outcome outcome = co_await ComputeChanges(*update);
   if (update->changes.empty()) co_return outcome;
-  ++store_count_;
   const auto store = [inode = node_.backing.GetInode(), update] {
     return std::ranges::all_of(update->changes, [&](const WriteExtent& change) {
       return inode.StoreBytes(change.offset, change.data);
@@ -411,7 +390,9 @@ Task<> MappedPages::CompleteExtensions() {
   const Extent extension = extension_;
   if (extension.size == 0) co_return;
   const std::uint64_t size = node_.backing.kernel_size().size();
-  co_await node_.pages.Update(extension);
+  // It leaves out the front inode, whose last page a read may lock until the extension's reply.
+  Task<> update = KeepsPages() ? UpdatePages(extension) : node_.backing.pages().Discard(extension);
+  co_await update;
   if (extension_ == extension && size >= extension.end()) extension_ = {};
 }
 

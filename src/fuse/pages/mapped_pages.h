@@ -10,6 +10,7 @@
 #include "fuse/pages/page_drops.h"
 #include "fuse/pages/page_fence.h"
 #include "fuse/pages/range_lock.h"
+#include "fuse/pages/store_blocker.h"
 
 namespace stripeflow::mount {
 
@@ -22,14 +23,13 @@ class FileNode;
 class MappedPages final : public KernelPages::Updater {
  public:
   // `node` owns this object, and has constructed its pages and its backing file.
-  MappedPages(ClusterLink& link, Executor& executor, FileNode& node);
+  MappedPages(ClusterLink& link, const KernelAccess& kernel, FileNode& node);
   MappedPages(const MappedPages&) = delete;
   MappedPages& operator=(const MappedPages&) = delete;
   ~MappedPages() override;
 
-  // Await it before a read for the front inode. Sets `transfer.is_mapped` if a mapping may store to
-  // one of its pages, now or later.
-  Task<> PrepareFrontRead(KernelPages::Transfer& transfer);
+  void RecordFrontRead() { has_front_pages_ = true; }
+  StoreBlocker& store_blocker() { return store_blocker_; }
   // Await it before each attempt to read pages for the backing inode.
   Task<Status> PrepareRead(Extent extent);
   // Call it directly before the reply, which has the first `size` bytes of `pages`. It may change
@@ -99,10 +99,9 @@ class MappedPages final : public KernelPages::Updater {
   MappingRegistry::Registration loss_registration_;
   bool has_front_pages_ = false;
   bool has_stores_ = false;
-  std::uint64_t store_count_ = 0;  // Of the updates that have begun to store.
-  std::uint64_t copied_end_ = 0;   // The last page's copy has only zeros from here on.
-  Extent extension_;               // Cached pages may lack these bytes.
-  std::size_t loss_count_ = 0;     // Of the results of BeginPageLoss.
+  std::uint64_t copied_end_ = 0;  // The last page's copy has only zeros from here on.
+  Extent extension_;              // Cached pages may lack these bytes.
+  std::size_t loss_count_ = 0;    // Of the results of BeginPageLoss.
   std::optional<PageLoss> loss_;
   // CountUncheckedReads before the first PageLoss that is not reported.
   std::optional<std::uint64_t> unchecked_read_count_;
@@ -114,6 +113,7 @@ class MappedPages final : public KernelPages::Updater {
   std::list<Extent> discards_;
   Condition state_changed_;
   PageFence fence_;
+  StoreBlocker store_blocker_;
   TaskScope tasks_;
 };
 

@@ -169,13 +169,6 @@ bool PageCopies::RestoreCopy(std::uint64_t offset, ByteView kernel_bytes, ByteVi
   return base.has_value();
 }
 
-void PageCopies::RemovePages(Extent extent) {
-  for (const std::uint64_t offset : ListPages(extent)) {
-    blocks_.at(GetBlockIndex(offset)).is_known.reset(GetPageIndex(offset));
-    total_size -= kPageSize * copies_.erase(offset);
-  }
-}
-
 void PageCopies::Clear() {
   total_size -= kPageSize * copies_.size();
   copies_.clear();

@@ -60,8 +60,6 @@ class PageCopies {
   bool RestoreCopy(std::uint64_t offset, ByteView kernel_bytes, ByteView file_bytes);
 
   bool is_empty() const { return blocks_.empty(); }
-  // For pages that the kernel no longer has.
-  void RemovePages(Extent extent);
   void Clear();
 
  private:
