@@ -88,6 +88,15 @@ struct Dependency {
   SF_FIELDS(server, incarnation)
 };
 
+// Where a server has acknowledged a record.
+struct ServerPosition {
+  ServerId server = 0;
+  LogPosition position = 0;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the generated comparison with 0.
+  auto operator<=>(const ServerPosition&) const = default;
+  SF_FIELDS(server, position)
+};
+
 struct GroupMember {
   Fragment fragment;
   // Where the home acknowledged the fragment or its location record.

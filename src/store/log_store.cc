@@ -166,6 +166,9 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   LogPosition GetMaxMemberPosition(ServerId home) const override {
     return committer_.GetMaxMemberPosition(home);
   }
+  LogPosition GetPeerPosition(ServerId server) const override {
+    return committer_.GetPeerPosition(server);
+  }
 
   StoreStatistics GetStatistics() const override {
     StoreStatistics statistics;

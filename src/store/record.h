@@ -74,7 +74,13 @@ struct SetVariable {
   SF_FIELDS(variable, value)
 };
 
+// Raises the log positions that this disk keeps for other servers.
+struct PutPeerPositions {
+  std::vector<ServerPosition> positions;
+  SF_FIELDS(positions)
+};
+
 using Record = std::variant<PutFragment, PutGroup, UpdateFile, FreeFragment, FreeGroup, SetVariable,
-                            RecreateFile>;
+                            RecreateFile, PutPeerPositions>;
 
 }  // namespace stripeflow

@@ -201,6 +201,8 @@ class Store {
   virtual std::uint64_t GetVariable(Variable variable) const = 0;
   // An upper bound of `home_position` over the members of `home` in all groups ever committed.
   virtual LogPosition GetMaxMemberPosition(ServerId home) const = 0;
+  // The highest position of `server` in a committed PutPeerPositions, or 0.
+  virtual LogPosition GetPeerPosition(ServerId /*server*/) const { return 0; }
   virtual StoreStatistics GetStatistics() const = 0;
 
   // A record without data uses a reserve, so it also works on a full disk. It commits no earlier

@@ -32,7 +32,8 @@ IndexCommitter::IndexCommitter(Executor& executor, Index& index,
       updater_(std::make_shared<IndexUpdater>(index, summary)),
       position_(summary.head->cursor.previous_position),
       variables_(summary.variables),
-      member_positions_(summary.member_positions) {}
+      member_positions_(summary.member_positions),
+      peer_positions_(summary.peer_positions) {}
 
 std::uint64_t IndexCommitter::GetVariable(Variable variable) const {
   return GetOrZero(variables_, variable);
@@ -40,6 +41,10 @@ std::uint64_t IndexCommitter::GetVariable(Variable variable) const {
 
 LogPosition IndexCommitter::GetMaxMemberPosition(ServerId home) const {
   return GetOrZero(member_positions_, home);
+}
+
+LogPosition IndexCommitter::GetPeerPosition(ServerId server) const {
+  return GetOrZero(peer_positions_, server);
 }
 
 void IndexCommitter::Enqueue(FlushedBatches flushed) {
@@ -121,6 +126,7 @@ void IndexCommitter::RecordChanges(const IndexChanges& changes) {
   for (const SegmentUsage& usage : changes.segments) segments_.UpdateUsage(usage);
   for (const auto& [variable, value] : changes.variables) variables_[variable] = value;
   for (const auto& [home, position] : changes.member_positions) member_positions_[home] = position;
+  for (const auto& [server, position] : changes.peer_positions) peer_positions_[server] = position;
   needs_purge_ = changes.needs_purge;
   if (changes.cursor) {
     segments_.AdvanceHead(*changes.cursor);

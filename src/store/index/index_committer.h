@@ -37,6 +37,7 @@ class IndexCommitter {
   bool is_idle() const { return !is_running_ && queued_.empty(); }
   std::uint64_t GetVariable(Variable variable) const;
   LogPosition GetMaxMemberPosition(ServerId home) const;
+  LogPosition GetPeerPosition(ServerId server) const;
 
   // Resumes the purges that an earlier run left unfinished.
   void Start() { StartUpdate(); }
@@ -79,6 +80,7 @@ class IndexCommitter {
   std::uint64_t purge_step_count_ = 0;
   std::map<Variable, std::uint64_t> variables_;
   std::map<ServerId, LogPosition> member_positions_;
+  std::map<ServerId, LogPosition> peer_positions_;
 };
 
 }  // namespace stripeflow

@@ -164,6 +164,10 @@ Result<Summary> LoadSummary(IndexSnapshot& snapshot) {
       snapshot, KeySpace::kHome, [&](std::string_view key, LogPosition position) {
         summary.member_positions[static_cast<ServerId>(ParseFirstKeyPart(key))] = position;
       }));
+  SF_RETURN_IF_ERROR(ScanKeySpace<std::vector<ServerPosition>>(
+      snapshot, KeySpace::kPeers, [&](std::string_view, const std::vector<ServerPosition>& block) {
+        for (const auto& [server, position] : block) summary.peer_positions[server] = position;
+      }));
   SF_RETURN_IF_ERROR(ScanKeySpace<SegmentUsage>(
       snapshot, KeySpace::kSegment,
       [&](std::string_view, const SegmentUsage& usage) { summary.segments.push_back(usage); }));

@@ -14,6 +14,7 @@ struct Summary {
   std::optional<IndexHead> head;
   std::map<Variable, std::uint64_t> variables;
   std::map<ServerId, LogPosition> member_positions;
+  std::map<ServerId, LogPosition> peer_positions;
   std::vector<SegmentUsage> segments;
 };
 Result<Summary> LoadSummary(IndexSnapshot& snapshot);

@@ -20,7 +20,11 @@ enum class KeySpace : std::uint8_t {
   kRecord,    // file, RecordKind, ...
   kHome,      // home -> the highest `home_position` of its group members
   kSweep,     // -> the file id from which tombstones below the watermark are still to be removed
+  kPeers,     // server / kPeerBlockSize -> the ServerPositions from PutPeerPositions
 };
+
+// A wide write raises the positions of all its servers, so they share index entries.
+inline constexpr ServerId kPeerBlockSize = 32;
 
 enum class RecordKind : std::uint8_t {
   kFragment = 1,  // FragmentKey -> StoredFragment

@@ -43,7 +43,9 @@ concept FileRecord = requires(T record) {
 }  // namespace
 
 IndexUpdater::IndexUpdater(Index& index, const index_queries::Summary& summary)
-    : index_(index), member_positions_(summary.member_positions) {
+    : index_(index),
+      member_positions_(summary.member_positions),
+      peer_positions_(summary.peer_positions) {
   const auto watermark = summary.variables.find(Variable::kFileIdWatermark);
   if (watermark != summary.variables.end()) watermark_ = watermark->second;
   for (const SegmentUsage& usage : summary.segments) segments_[usage.segment] = usage;
@@ -64,6 +66,7 @@ Result<IndexChanges> IndexUpdater::RunUpdate(Update update) {
   for (const auto& [home, position] : changes_.member_positions) {
     Save(MakeKey(KeySpace::kHome, home), position);
   }
+  for (const ServerId block : TakeDistinct(changed_peer_blocks_)) SavePeerBlock(block);
   if (!writes_.empty()) SF_RETURN_IF_ERROR(index_.Write(std::exchange(writes_, {})));
   if (cached_size_ > kFileCacheSize) {
     files_.clear();
@@ -106,6 +109,15 @@ void IndexUpdater::SaveFile(FileId file) {
   std::string value = EncodeValue(cached.entry);
   cached_size_ += value.size() - std::exchange(cached.encoded_size, value.size());
   writes_.insert_or_assign(MakeKey(KeySpace::kFile, file), std::move(value));
+}
+
+void IndexUpdater::SavePeerBlock(ServerId block) {
+  std::vector<ServerPosition> positions;
+  for (auto entry = peer_positions_.lower_bound(block * kPeerBlockSize);
+       entry != peer_positions_.end() && entry->first / kPeerBlockSize == block; ++entry) {
+    positions.push_back({entry->first, entry->second});
+  }
+  Save(MakeKey(KeySpace::kPeers, block), positions);
 }
 
 void IndexUpdater::AddUsage(const DataAddress& address, std::int64_t charge) {
@@ -194,6 +206,14 @@ Status IndexUpdater::ApplyEntry(const LogEntry& entry, const DataAddress& addres
         changed_files_.push_back(record.file);
       outcome->truncate_revision = file->entry.state.GetTruncateRevision();
       outcome->is_sealed = file->entry.state.migration.IsSealed();
+    } else if constexpr (std::is_same_v<T, PutPeerPositions>) {
+      for (const ServerPosition& peer : record.positions) {
+        LogPosition& highest = peer_positions_[peer.server];
+        if (peer.position <= highest) continue;
+        highest = peer.position;
+        changes_.peer_positions.push_back(peer);
+        changed_peer_blocks_.push_back(peer.server / kPeerBlockSize);
+      }
     } else {
       Save(MakeKey(KeySpace::kVariable, record.variable), record.value);
       changes_.variables[record.variable] = record.value;

@@ -16,6 +16,7 @@ struct IndexChanges {
   std::vector<SegmentUsage> segments;
   std::map<Variable, std::uint64_t> variables;
   std::map<ServerId, LogPosition> member_positions;
+  std::vector<ServerPosition> peer_positions;  // The raised ones, in order.
   // The end of the applied batches.
   std::optional<LogCursor> cursor;
   // Whether records of deleted files may remain.
@@ -52,6 +53,7 @@ class IndexUpdater {
   void Save(std::string key, const T& value);
   Result<CachedFile*> LoadFile(FileId file);
   void SaveFile(FileId file);
+  void SavePeerBlock(ServerId block);
   void AddUsage(const DataAddress& address, std::int64_t charge);
 
   Status ApplyBatch(const LogBatch& batch);
@@ -78,6 +80,7 @@ class IndexUpdater {
   Index& index_;
   std::unordered_map<std::uint32_t, SegmentUsage> segments_;
   std::map<ServerId, LogPosition> member_positions_;
+  std::map<ServerId, LogPosition> peer_positions_;
   // A cache that is emptied between updates when it has outgrown its bound.
   std::unordered_map<FileId, CachedFile> files_;
   std::size_t cached_size_ = 0;
@@ -94,6 +97,7 @@ class IndexUpdater {
   IndexBatch writes_;
   std::vector<FileId> changed_files_;
   std::vector<std::uint32_t> changed_segments_;
+  std::vector<ServerId> changed_peer_blocks_;
   IndexChanges changes_;
 };
 

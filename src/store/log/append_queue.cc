@@ -8,7 +8,7 @@ namespace {
 // While both wait, foreground records get this many bytes for each background byte.
 constexpr std::int64_t kForegroundWeight = 8;
 
-// Size marks, location records and parity end a write call, so their delay adds to its latency.
+// Commit records, location records and parity end a write call, so their delay adds to its latency.
 bool EndsWriteCall(const Record& record) {
   if (const auto* put = std::get_if<PutFragment>(&record)) {
     return put->entry.state == FragmentState::kRemote;
@@ -17,7 +17,8 @@ bool EndsWriteCall(const Record& record) {
     const FileState& update = file->update;
     return !update.is_deleted && update.truncates.empty() && update.damage_marks.empty();
   }
-  return std::holds_alternative<PutGroup>(record);
+  return std::holds_alternative<PutGroup>(record) ||
+         std::holds_alternative<PutPeerPositions>(record);
 }
 
 // Control records compare equal to each other, and greater than data.

@@ -129,7 +129,7 @@ class ModelCheck : SimulatedStore {
 
   static FileId GetFile(const Record& record) {
     const auto get_file = []<typename T>(const T& alternative) -> FileId {
-      if constexpr (!std::is_same_v<T, SetVariable>) return alternative.file;
+      if constexpr (requires { alternative.file; }) return alternative.file;
       return 0;
     };
     return std::visit(get_file, record);

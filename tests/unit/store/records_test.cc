@@ -82,6 +82,18 @@ TEST_F(RecordsTest, ListsTheMembersOfGroups) {
   EXPECT_EQ(store->GetMaxMemberPosition(8), 0);
 }
 
+TEST_F(RecordsTest, KeepsTheHighestPositionOfEachPeer) {
+  ASSERT_OK(Append(PutPeerPositions{{{1, 10}, {2, 20}, {500, 30}}}));
+  ASSERT_OK(Restart());
+  ASSERT_OK(Append(PutPeerPositions{{{1, 11}, {500, 29}}}));
+  EXPECT_EQ(store->GetPeerPosition(1), 11);
+  ASSERT_OK(Restart());
+  EXPECT_EQ(store->GetPeerPosition(1), 11);
+  EXPECT_EQ(store->GetPeerPosition(2), 20);
+  EXPECT_EQ(store->GetPeerPosition(3), 0);
+  EXPECT_EQ(store->GetPeerPosition(500), 30);
+}
+
 TEST_F(RecordsTest, ListsTheFilesChangedSinceAPosition) {
   ASSERT_OK(AppendAll<Record>({MakeMark(1, 10), MakeMark(2, 10), MakeDeletion(UINT64_MAX)}));
   const Result<Commit> commit = Append(MakeFragment(2, 1, {{0, 1}}));

@@ -30,6 +30,7 @@ struct Contents {
   void Apply(const FreeFragment& record) { files[record.file].fragments.erase(record.key); }
   void Apply(const FreeGroup& record) { files[record.file].groups.erase(record.group); }
   void Apply(const SetVariable& record) { variables[record.variable] = record.value; }
+  static void Apply(const PutPeerPositions& /*record*/) {}
   void Apply(const RecreateFile& record) { files[record.file] = {.state = record.update}; }
   void Apply(const UpdateFile& record) {
     File& file = files[record.file];
