@@ -47,23 +47,6 @@ bool MayBeOwnFailure(const JobMessage& message, int socket) {
   return ::poll(&event, 1, 0) != 0;
 }
 
-// Returns nullopt if the call that the library reports was meant for another file system.
-std::optional<std::string> DescribeLibraryReport(const JobMessage& message,
-                                                 std::vector<MountEntry> mounts) {
-  const Result<std::vector<MountEntry>> current_mounts = ListMounts();
-  if (!current_mounts.ok()) return current_mounts.status().message();
-  mounts.insert(mounts.end(), current_mounts->begin(), current_mounts->end());
-  const std::string path = message.GetText();
-  for (const MountEntry& mount : mounts) {
-    if (!IsPathWithin(path, mount.mount_point) && mount.device != FormatDevice(message.device))
-      continue;
-    if (message.type == JobMessageType::kUnservedCall) return DescribeDeadMount(mount.mount_point);
-    return fmt::format("a truncate on {} exceeds the RLIMIT_FSIZE of its process",
-                       mount.mount_point);
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Status JobMonitor::Start(bool uses_write_behind) {
@@ -89,7 +72,9 @@ Status JobMonitor::InspectMounts() {
                        "the PID namespace or the network namespace of the mount",
                        mount.mount_point);
     }
-    initial_mounts_.push_back(mount);
+    // The major number of a FUSE mount is 0.
+    const dev_t device = makedev(0, std::stoul(mount.device.substr(2)));
+    initial_mounts_.push_back({mount, {device, ReadMountIdentity(mount.mount_point).id}});
     const bool is_service_user = trusted_uids_.insert(mount.owner).second;
     if (is_service_user && !AreAllUsersMapped()) trusted_uids_.insert(kOverflowUid);
   }
@@ -107,14 +92,35 @@ Status JobMonitor::InspectMounts() {
 Status JobMonitor::SetJobVariable(std::string_view job_name) {
   if (::getentropy(&secret_, sizeof(secret_)) != 0) return MakeSystemError("getentropy");
   std::string value = fmt::format("{} {}", secret_, job_name);
-  for (const MountEntry& mount : initial_mounts_) {
-    // The major number of a FUSE mount is 0.
-    const dev_t device = makedev(0, std::stoul(mount.device.substr(2)));
-    const std::string entry = fmt::format("\t{} {}", device, mount.mount_point);
+  for (const auto& [mount, identity] : initial_mounts_) {
+    const std::string entry = fmt::format("\t{} {}", identity.device, mount.mount_point);
     if (entry.rfind('\t') == 0 && value.size() + entry.size() <= kMaxJobVariableSize)
       value += entry;
   }
   return ::setenv(kJobVariable, value.c_str(), 1) == 0 ? Status() : MakeSystemError("setenv");
+}
+
+std::optional<std::string> JobMonitor::DescribeLibraryReport(const JobMessage& message) const {
+  const Result<std::vector<MountEntry>> current_mounts = ListMounts();
+  if (!current_mounts.ok()) return current_mounts.status().message();
+  const bool needs_unmount = message.type == JobMessageType::kCallWithoutMount;
+  std::vector<MountEntry> mounts = needs_unmount ? std::vector<MountEntry>() : *current_mounts;
+  for (const InitialMount& initial : initial_mounts_) {
+    const auto is_unchanged = [&](const MountEntry& mount) {
+      return mount.mount_point == initial.entry.mount_point && IsSameMount(mount, initial.identity);
+    };
+    if (std::ranges::none_of(*current_mounts, is_unchanged)) mounts.push_back(initial.entry);
+  }
+  const std::string path = message.GetText();
+  for (const MountEntry& mount : mounts) {
+    const bool has_device = !needs_unmount && mount.device == FormatDevice(message.device);
+    if (!IsPathWithin(path, mount.mount_point) && !has_device) continue;
+    if (message.type != JobMessageType::kRefusedTruncate)
+      return DescribeDeadMount(mount.mount_point);
+    return fmt::format("a truncate on {} exceeds the RLIMIT_FSIZE of its process",
+                       mount.mount_point);
+  }
+  return std::nullopt;
 }
 
 std::vector<pollfd> JobMonitor::GetEvents() const {
@@ -182,7 +188,7 @@ bool JobMonitor::ReceiveMessages(Connection& connection, std::vector<std::string
     if (message.type == JobMessageType::kHello && trusted_uids_.contains(sender.uid)) {
       connection.mount_point = message.GetText();
     } else if (!connection.mount_point && message.secret == secret_) {
-      if (auto cause = DescribeLibraryReport(message, initial_mounts_)) failures.push_back(*cause);
+      if (auto cause = DescribeLibraryReport(message)) failures.push_back(*cause);
       return false;
     } else if (!connection.mount_point || message.type == JobMessageType::kGoodbye) {
       return false;

@@ -31,7 +31,15 @@ class JobMonitor {
     std::optional<std::string> mount_point;  // Set once a trusted user has sent kHello.
   };
 
+  // A mount that the job may use, as it was at the job's start.
+  struct InitialMount {
+    MountEntry entry;
+    MountIdentity identity;
+  };
+
   Status InspectMounts();
+  // Returns nullopt if the call that the library reports was meant for another file system.
+  std::optional<std::string> DescribeLibraryReport(const JobMessage& message) const;
   Status SetJobVariable(std::string_view job_name);
   // Returns false if the connection has ended.
   bool ReceiveMessages(Connection& connection, std::vector<std::string>& failures) const;
@@ -39,7 +47,7 @@ class JobMonitor {
 
   FileDescriptor listener_;
   std::uint64_t secret_ = 0;
-  std::vector<MountEntry> initial_mounts_;  // Those that the job may use.
+  std::vector<InitialMount> initial_mounts_;
   std::set<uid_t> trusted_uids_;
   // The mount points of the descriptors that the job inherits. No open announces their use.
   std::map<int, std::string> inherited_descriptors_;

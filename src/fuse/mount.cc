@@ -12,7 +12,6 @@
 #include "fuse/connection/request_rejecter.h"
 #include "fuse/jobs/dead_mount_report.h"
 #include "fuse/operations/operation_table.h"
-#include "mount_protocol/mount_table.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -38,13 +37,6 @@ std::string FormatKernelOptions(const MountOptions& options) {
                      options.is_read_only ? ",ro" : "");
 }
 
-// `umount -f` aborts the connection of a mount that is in use, but leaves it mounted.
-bool HasBeenUnmounted(const KernelConnection& connection) {
-  const Result<std::vector<MountEntry>> mounts = ListMounts();
-  return IsAborted(connection.descriptor) && mounts.ok() &&
-         std::ranges::count(*mounts, FormatDevice(connection.device), &MountEntry::device) == 0;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions options,
@@ -53,7 +45,8 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
   std::unique_ptr<Mount> mount(new Mount(loop, std::move(options)));
   SF_RETURN_IF_ERROR(mount->CreateShards());
   SF_RETURN_IF_ERROR(mount->MountSession());
-  SF_RETURN_IF_ERROR(mount->jobs_.Start(fuse_session_fd(mount->session_.get())));
+  SF_RETURN_IF_ERROR(mount->jobs_.Start(mount->connection_.descriptor,
+                                        ReadMountIdentity(mount->options_.mount_point)));
   for (const auto& shard : mount->shards_) shard->Start();
   mount->reader_ = std::make_unique<RequestReader>(
       mount->session_.get(), *mount->buffers_, mount->shards_.size(),
@@ -73,7 +66,7 @@ Mount::Mount(EventLoop& loop, MountOptions options)
 Mount::~Mount() {
   jobs_.Stop();
   // From now on, calls fail without reaching a shard.
-  HasBeenUnmounted(connection_) ? jobs_.ReportUnmount() : jobs_.ReportStop();
+  jobs_.ReportEnd();
   reader_.reset();
   if (backing_) backing_->StopReading();
   // Shards post to each other, so all must stop before any is destroyed.

@@ -75,7 +75,8 @@ Task<> Shard::RunRequest(Request request, BoundOperation operation) {
     if (is_stopping_) ReportCancelledRequest(*this, request);
   });
   // An open repeats this, and fails if it cannot connect.
-  if (MayStartJob(*this, request)) std::ignore = co_await FindCallerJobs(*this, request);
+  Result<JobSettings> jobs = JobSettings();
+  if (MayStartJob(*this, request)) jobs = co_await FindCallerJobs(*this, request);
   // The operation's task is destroyed before the reply, so that it cannot act after it.
   const Status status = co_await WaitUnlessInterrupted(request, operation(request));
   if (!request.is_pending()) co_return;

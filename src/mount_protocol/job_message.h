@@ -22,11 +22,14 @@ enum class JobMessageType : std::uint64_t {
   kUnattributedFailure,
   kGoodbye,
   // The library sends each of the others on a connection of its own, with the job's `secret`.
-  // A call may have been meant for a mount that is dead or unmounted. `text` is its resolved path,
-  // and `device` that of its base directory.
+  // A call may have been meant for a mount that is dead. `text` is its resolved path, and `device`
+  // that of its base directory.
   kUnservedCall,
   // The kernel has refused to truncate a file of `device`, for RLIMIT_FSIZE.
   kRefusedTruncate,
+  // Like kUnservedCall, but the caller has found no mount at the mount point. It may be unmounted,
+  // covered, or absent only from the caller's mount namespace.
+  kCallWithoutMount,
 };
 
 struct JobMessage {

@@ -1,11 +1,14 @@
 #include "mount_protocol/mount_table.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <iterator>
 #include <sstream>
 
 #include "base/text_file.h"
+#include "mount_protocol/shim_protocol.h"
 
 namespace stripeflow {
 namespace {
@@ -38,6 +41,18 @@ Result<std::vector<MountEntry>> ListMounts() {
                       options.find("allow_other") != std::string::npos});
   }
   return mounts;
+}
+
+MountIdentity ReadMountIdentity(const std::string& path) {
+  struct statx attributes {};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, kStatxMountId, &attributes);
+  return {makedev(attributes.stx_dev_major, attributes.stx_dev_minor), attributes.stx_mnt_id};
+}
+
+bool IsSameMount(const MountEntry& entry, const MountIdentity& identity) {
+  if (entry.device != FormatDevice(identity.device)) return false;
+  const MountIdentity topmost = ReadMountIdentity(entry.mount_point);
+  return topmost.device != identity.device || topmost.id == identity.id;
 }
 
 std::string FormatDevice(dev_t device) {

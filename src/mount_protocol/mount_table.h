@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,18 @@ struct MountEntry {
 
 // Returns the Stripeflow mounts of this process's mount namespace.
 Result<std::vector<MountEntry>> ListMounts();
+// The kernel gives the device of an unmounted file system to the next one at once. From Linux 6.8
+// on it does not reuse mount ids.
+struct MountIdentity {
+  dev_t device = 0;
+  std::uint64_t id = 0;
+};
+
+// Returns the topmost mount at `path` without a request to it, or zeros after a failure.
+MountIdentity ReadMountIdentity(const std::string& path);
+// Whether `entry`, which may be covered, is the mount of `identity`.
+bool IsSameMount(const MountEntry& entry, const MountIdentity& identity);
+
 // Returns "major:minor".
 std::string FormatDevice(dev_t device);
 

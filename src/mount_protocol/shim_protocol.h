@@ -17,6 +17,9 @@ namespace stripeflow {
 // The result of kProbeIoctl. It changes whenever anything in this file changes incompatibly.
 inline constexpr int kShimProtocolVersion = 0x53460008;
 
+// STATX_MNT_ID, and STATX_MNT_ID_UNIQUE of Linux 6.8, which older kernels ignore.
+inline constexpr unsigned kStatxMountId = 0x1000 | 0x4000;
+
 // The start of a buffer.
 struct alignas(4096) SharedBufferHeader {
   // The process sets `is_in_use` and then tests `is_revoked`, and the mount does the reverse. The

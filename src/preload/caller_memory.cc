@@ -42,13 +42,13 @@ bool ProbePages(std::byte* caller, std::span<const std::byte> shared, bool is_ca
   return CopyInKernel({probes.data(), count}, {bytes.data(), count}, is_caller_source);
 }
 
+}  // namespace
+
 bool ReadCallerMemory(const void* source, void* target, std::size_t size) {
   const ErrnoGuard errno_guard;
   const iovec caller{const_cast<void*>(source), size};
   return CopyInKernel({&caller, 1}, {target, size}, /*is_caller_source=*/true);
 }
-
-}  // namespace
 
 std::size_t GetTotalSize(std::span<const iovec> buffers) {
   std::size_t size = 0;

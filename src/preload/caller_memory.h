@@ -9,6 +9,9 @@
 // address leads to EFAULT and not to SIGSEGV.
 namespace stripeflow::preload {
 
+// Returns false for an invalid address. Preserves errno.
+bool ReadCallerMemory(const void* source, void* target, std::size_t size);
+
 // Returns the sum of the sizes, or 0 if the array is unreadable or the kernel would reject it.
 std::size_t GetTotalSize(std::span<const iovec> buffers);
 

@@ -14,8 +14,6 @@ namespace {
 
 // From this size on, one more system call costs under 1% of the transfer.
 constexpr std::size_t kUncachedTransferSize = std::size_t{256} << 10;
-// STATX_MNT_ID_UNIQUE of Linux 6.8. Older kernels ignore it.
-constexpr unsigned kStatxUniqueMountId = 0x4000;
 constexpr int kMinorBitCount = 20;
 constexpr std::size_t kCachedDescriptorCount = 65536;
 
@@ -49,7 +47,7 @@ std::optional<FileKey> ReadFileKey(int descriptor) {
   struct statx attributes {};
   // AT_STATX_DONT_SYNC answers from the kernel's inode, without a request to the file system.
   if (::syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
-                STATX_TYPE | STATX_INO | STATX_MNT_ID | kStatxUniqueMountId, &attributes) != 0) {
+                STATX_TYPE | STATX_INO | kStatxMountId, &attributes) != 0) {
     return std::nullopt;
   }
   // FUSE mounts have an anonymous device, whose major number is 0.

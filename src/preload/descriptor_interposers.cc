@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "preload/asynchronous_size_limit.h"
 #include "preload/descriptor.h"
 #include "preload/next_function.h"
 #include "preload/size_limit.h"
@@ -13,6 +14,7 @@ namespace {
 
 template <typename Function, typename... Arguments>
 int ReleaseDescriptor(int descriptor, Function function, Arguments... arguments) {
+  stripeflow::preload::CheckQueuedAppends();
   const int result = function(arguments...);
   stripeflow::preload::ForgetDescriptor(descriptor);
   return result;

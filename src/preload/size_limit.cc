@@ -1,12 +1,9 @@
 #include "preload/size_limit.h"
 
-#include <aio.h>
 #include <fcntl.h>
-#include <linux/aio_abi.h>
 #include <stdio_ext.h>
 #include <sys/resource.h>
 #include <sys/sendfile.h>
-#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -15,6 +12,7 @@
 #include <utility>
 
 #include "mount_protocol/shim_protocol.h"
+#include "preload/asynchronous_size_limit.h"
 #include "preload/descriptor.h"
 #include "preload/next_function.h"
 #include "preload/system_calls.h"
@@ -30,47 +28,6 @@ void _IO_list_unlock();
 
 namespace stripeflow::preload {
 namespace {
-
-rlim_t GetSizeLimit() {
-  rlimit limit{};
-  return ::getrlimit(RLIMIT_FSIZE, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
-}
-
-bool IsLimited(int descriptor) {
-  return GetSizeLimit() != RLIM_INFINITY && IdentifyFile(descriptor, SIZE_MAX);
-}
-
-void ReportIfLimited(int descriptor) {
-  const ErrnoGuard errno_guard;
-  if (IsLimited(descriptor)) SendIoctl(descriptor, kReportSizeLimitIoctl);
-}
-
-// The program may never ask for the result of an asynchronous write, so this predicts it.
-void CheckAsynchronousWrite(int descriptor, off_t offset, std::size_t size, bool is_append) {
-  const ErrnoGuard errno_guard;
-  if (size == 0 || offset < 0 || !IsLimited(descriptor)) return;
-  if (is_append || (::syscall(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0) {
-    struct stat attributes {};
-    ::fstat(descriptor, &attributes);
-    offset = attributes.st_size;
-  }
-  if (offset + size > GetSizeLimit()) SendIoctl(descriptor, kReportSizeLimitIoctl);
-}
-
-void CheckAioWrite(const aiocb& block) {
-  CheckAsynchronousWrite(block.aio_fildes, block.aio_offset, block.aio_nbytes, /*is_append=*/false);
-}
-
-void CheckLibaioBlock(const iocb& block) {
-  std::size_t size = block.aio_lio_opcode == IOCB_CMD_PWRITE ? block.aio_nbytes : 0;
-  if (block.aio_lio_opcode == IOCB_CMD_PWRITEV) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr): the kernel's interface has integer addresses.
-    const std::span buffers(reinterpret_cast<const iovec*>(block.aio_buf), block.aio_nbytes);
-    for (const iovec& buffer : buffers) size += buffer.iov_len;
-  }
-  CheckAsynchronousWrite(static_cast<int>(block.aio_fildes), block.aio_offset, size,
-                         (block.aio_rw_flags & RWF_APPEND) != 0);
-}
 
 void CheckErrorFlag(FILE* stream) {
   if (::ferror_unlocked(stream) != 0 && ::__fwritable(stream) != 0 && stream->_fileno >= 0)
@@ -91,7 +48,10 @@ void CheckOpenStreams(Check check) {
 }
 
 // `exit` flushes the open streams after it has run the destructors.
-[[gnu::destructor]] void CheckStreamsAtExit() { CheckOpenStreams(CheckStream); }
+[[gnu::destructor]] void CheckAtExit() {
+  CheckOpenStreams(CheckStream);
+  CheckQueuedAppends();
+}
 
 template <typename T>
 T CheckError(int descriptor, T result) {
@@ -100,6 +60,20 @@ T CheckError(int descriptor, T result) {
 }
 
 }  // namespace
+
+rlim_t GetSizeLimit() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_FSIZE, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
+bool IsLimited(int descriptor) {
+  return GetSizeLimit() != RLIM_INFINITY && IdentifyFile(descriptor, SIZE_MAX);
+}
+
+void ReportIfLimited(int descriptor) {
+  const ErrnoGuard errno_guard;
+  if (IsLimited(descriptor)) SendIoctl(descriptor, kReportSizeLimitIoctl);
+}
 
 ssize_t CheckWriteResult(int descriptor, std::size_t size, ssize_t result) {
   if (result > 0 && std::cmp_less(result, std::min(size, kMaxTransferSize))) {
@@ -159,32 +133,9 @@ int posix_fallocate(int descriptor, off_t offset, off_t size) {
   return error;
 }
 
-int aio_write(aiocb* block) noexcept {
-  CheckAioWrite(*block);
-  return SF_NEXT(aio_write)(block);
-}
-
-int lio_listio(int mode, aiocb* const* blocks, int count, sigevent* event) noexcept {
-  for (const aiocb* block : std::span(blocks, std::max(count, 0))) {
-    if (block != nullptr && block->aio_lio_opcode == LIO_WRITE) CheckAioWrite(*block);
-  }
-  return SF_NEXT(lio_listio)(mode, blocks, count, event);
-}
-
-// libaio's function is only this system call, and a library that dlopen has loaded may not be
-// visible to SF_NEXT.
-// NOLINTNEXTLINE(readability-identifier-naming)
-int io_submit(aio_context_t context, long count, iocb** blocks) {
-  const ErrnoGuard errno_guard;
-  if (count > 0 && GetSizeLimit() != RLIM_INFINITY) {
-    for (const iocb* block : std::span(blocks, count)) CheckLibaioBlock(*block);
-  }
-  const long result = ::syscall(SYS_io_submit, context, count, blocks);
-  return result < 0 ? -errno : static_cast<int>(result);
-}
-
 void _exit(int status) {
   CheckOpenStreams(CheckErrorFlag);
+  CheckQueuedAppends();
   SF_NEXT(_exit)(status);
   __builtin_unreachable();
 }
@@ -205,12 +156,6 @@ void clearerr_unlocked(FILE* stream) noexcept {
 void rewind(FILE* stream) {
   CheckStream(stream);
   SF_NEXT(rewind)(stream);
-}
-
-int aio_write64(aiocb64* block) noexcept { return aio_write(reinterpret_cast<aiocb*>(block)); }
-
-int lio_listio64(int mode, aiocb64* const* blocks, int count, sigevent* event) noexcept {
-  return lio_listio(mode, reinterpret_cast<aiocb* const*>(blocks), count, event);
 }
 
 [[gnu::alias("sendfile")]] ssize_t sendfile64(int, int, off64_t*, size_t) noexcept;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <cstddef>
@@ -7,6 +8,12 @@
 
 // The kernel applies RLIMIT_FSIZE without a request, so the library tells the mount of such calls.
 namespace stripeflow::preload {
+
+rlim_t GetSizeLimit();
+// Whether the process has a limit, and `descriptor` is of a mount.
+bool IsLimited(int descriptor);
+// Preserves errno.
+void ReportIfLimited(int descriptor);
 
 // `result` and errno are those of a write of `size` bytes. Returns `result`, and preserves errno.
 ssize_t CheckWriteResult(int descriptor, std::size_t size, ssize_t result);

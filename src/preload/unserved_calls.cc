@@ -62,7 +62,10 @@ dev_t GetDevice(const struct statx& attributes) {
 }
 
 bool MayBeUnmounted(const VariableEntry& mount) {
+  errno = 0;
   const struct statx attributes = ReadCachedAttributes(AT_FDCWD, mount.text);
+  // The caller cannot reach the directory below the mount either.
+  if (errno == EACCES) return false;
   // Unlike other file systems with this root inode, a mount reports one link for a directory.
   const bool is_remounted = attributes.stx_ino == kRootInode && attributes.stx_nlink == 1;
   return GetDevice(attributes) != mount.number && !is_remounted;
@@ -133,7 +136,8 @@ void SendToJob(JobMessage& message) {
 
 // It is not inlined, so that its buffers take no stack space while all mounts are intact.
 [[gnu::noinline]] void ResolveAndReport(int directory, const char* path, int error) {
-  JobMessage message{.type = JobMessageType::kUnservedCall};
+  JobMessage message{.type = IsConnectionError(error) ? JobMessageType::kUnservedCall
+                                                      : JobMessageType::kCallWithoutMount};
   PathBuffer resolved{};
   if (path[0] != '/') {
     ReadDirectoryPath(directory, resolved);

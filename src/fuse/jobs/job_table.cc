@@ -121,23 +121,26 @@ JobTable::JobTable(std::string_view mount_point)
     : hello_(JobMessage::Create(JobMessageType::kHello, mount_point)),
       is_proc_usable_(IsProcUsable()) {}
 
-Status JobTable::Start(int fuse_descriptor) {
+Status JobTable::Start(int fuse_descriptor, MountIdentity identity) {
+  fuse_descriptor_ = fuse_descriptor;
+  identity_ = identity;
   epoll_ = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
   stop_event_ = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
   if (!WatchOnce(epoll_, stop_event_.get())) return MakeSystemError("epoll_ctl");
-  thread_ = std::jthread([this, fuse_descriptor](const std::stop_token& stop) {
+  thread_ = std::jthread([this](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "sf-fuse-job");
     const std::stop_callback wake_up(stop, [this] { ::eventfd_write(stop_event_.get(), 1); });
-    for (epoll_event event{}; !stop.stop_requested(); RemoveEndedJobs(fuse_descriptor)) {
+    for (epoll_event event{}; !stop.stop_requested(); RemoveEndedJobs()) {
       ::epoll_wait(epoll_.get(), &event, 1, -1);
     }
   });
   return {};
 }
 
-Result<JobSettings> JobTable::FindJobs(const fuse_ctx& caller) {
+Result<JobSettings> JobTable::FindJobs(const fuse_ctx& caller, JobDependency dependency) {
   SF_ASSIGN_OR_RETURN(const std::vector<Ancestor> ancestors, ListVisibleAncestors(caller.pid));
-  if (!ancestors.empty() || HasCallerExited(caller)) return ConnectToAncestors(ancestors);
+  if (!ancestors.empty() || HasCallerExited(caller))
+    return ConnectToAncestors(ancestors, dependency);
   SF_ASSIGN_OR_RETURN(JobConnections jobs, ConnectToUserJobs(caller.uid, /*is_exclusive=*/false));
   return JobSettings{.connections = std::move(jobs), .is_ambiguous = true};
 }
@@ -145,6 +148,11 @@ Result<JobSettings> JobTable::FindJobs(const fuse_ctx& caller) {
 bool JobTable::RecordThread(pid_t thread_id) {
   const std::scoped_lock lock(thread_mutex_);
   return recent_thread_ids_.insert(thread_id).second;
+}
+
+bool JobTable::IsThreadRecorded(pid_t thread_id) {
+  const std::scoped_lock lock(thread_mutex_);
+  return recent_thread_ids_.contains(thread_id);
 }
 
 void JobTable::ForgetThreads() {
@@ -161,7 +169,8 @@ Status JobTable::ReportFailure(const JobFailure& failure) {
   if (ancestors.empty() && !HasCallerExited(*failure.caller)) {
     return ReportToUserJobs(failure.caller->uid, failure);
   }
-  SF_ASSIGN_OR_RETURN(const JobSettings jobs, ConnectToAncestors(ancestors));
+  SF_ASSIGN_OR_RETURN(const JobSettings jobs,
+                      ConnectToAncestors(ancestors, JobDependency::kUntilJobEnds));
   for (const ConnectionPtr& job : jobs.connections) {
     if (!failure.opener_jobs.contains(job)) job->Send(message);
   }
@@ -172,15 +181,23 @@ void JobTable::ReportStop(const std::vector<Ancestor>& exempt_processes) {
   const std::string text = fmt::format("the mount on {} stopped during the job", hello_.GetText());
   const std::scoped_lock lock(mutex_);
   for (const auto& [name, job] : known_jobs_) {
-    if (std::ranges::count(exempt_processes, name, &Ancestor::name) != 0) continue;
+    // `run` gives up its name as soon as its command has exited.
+    if (std::ranges::count(exempt_processes, job->credentials().pid, &Ancestor::pid) != 0) continue;
     if (stop_reported_job_names_.insert(name).second)
       job->Send(JobMessage::Create(JobMessageType::kFailure, text));
   }
 }
 
-void JobTable::ReportUnmount() {
+void JobTable::ReportEnd() {
   const Result<std::vector<Ancestor>> ancestors = ListVisibleAncestors(::getpid());
-  ReportStop(ancestors.ok() ? *ancestors : std::vector<Ancestor>());
+  ReportStop(ancestors.ok() && HasBeenUnmounted() ? *ancestors : std::vector<Ancestor>());
+}
+
+// `umount -f` aborts the connection of a mount that is in use, but leaves it mounted.
+bool JobTable::HasBeenUnmounted() const {
+  const Result<std::vector<MountEntry>> mounts = ListMounts();
+  const auto is_own = [this](const MountEntry& entry) { return IsSameMount(entry, identity_); };
+  return IsAborted(fuse_descriptor_) && mounts.ok() && std::ranges::none_of(*mounts, is_own);
 }
 
 Status JobTable::SendHello(const JobConnection& job) const {
@@ -190,10 +207,14 @@ Status JobTable::SendHello(const JobConnection& job) const {
   return {};
 }
 
-void JobTable::RemoveEndedJobs(int fuse_descriptor) {
+void JobTable::RemoveClosedCandidates() {
+  std::erase_if(candidate_jobs_, [](const auto& entry) { return entry.second.expired(); });
+}
+
+void JobTable::RemoveEndedJobs() {
   const auto answer_if_ended = [&](const ConnectionPtr& job) {
     // After an abort, calls fail without a request. The mount then stops, and reports that.
-    if (!job->WaitForClose(0) || IsAborted(fuse_descriptor)) return false;
+    if (!job->WaitForClose(0) || IsAborted(fuse_descriptor_)) return false;
     job->ConfirmEnd();
     return true;
   };
@@ -209,13 +230,14 @@ Result<std::vector<Ancestor>> JobTable::ListVisibleAncestors(pid_t thread_id) co
   return ListAncestors(is_proc_usable_ ? thread_id : 0);
 }
 
-Result<JobSettings> JobTable::ConnectToAncestors(const std::vector<Ancestor>& ancestors) {
+Result<JobSettings> JobTable::ConnectToAncestors(const std::vector<Ancestor>& ancestors,
+                                                 JobDependency dependency) {
   JobSettings jobs;
   for (auto process = ancestors.begin(); process != ancestors.end(); ++process) {
     // A child of `run` has the same name until its exec.
     const bool is_inherited = process + 1 != ancestors.end() && process[1].name == process->name;
     if (!IsJobName(process->name) || is_inherited) continue;
-    const Result<ConnectionPtr> connection = ConnectToProcess(*process);
+    const Result<ConnectionPtr> connection = ConnectToProcess(*process, dependency);
     if (connection.ok()) {
       jobs.connections.insert(*connection);
       jobs.uses_write_behind |= UsesWriteBehind(process->name);
@@ -227,27 +249,35 @@ Result<JobSettings> JobTable::ConnectToAncestors(const std::vector<Ancestor>& an
   return jobs;
 }
 
-Result<JobTable::ConnectionPtr> JobTable::ConnectToProcess(const Ancestor& process) {
+Result<JobTable::ConnectionPtr> JobTable::ConnectToProcess(const Ancestor& process,
+                                                           JobDependency dependency) {
   const std::scoped_lock lock(mutex_);
+  RemoveClosedCandidates();
   const auto entry = known_jobs_.find(process.name);
-  if (entry != known_jobs_.end() && entry->second->credentials().pid == process.pid) {
-    return entry->second;
+  ConnectionPtr job =
+      entry != known_jobs_.end() ? entry->second : candidate_jobs_[process.name].lock();
+  if (!job || job->credentials().pid != process.pid) {
+    SF_ASSIGN_OR_RETURN(FileDescriptor socket, ConnectInNamespace(process));
+    job = std::make_shared<const JobConnection>(std::move(socket));
+    // Any process can take the name of another user's job.
+    if (job->credentials().pid != process.pid) {
+      return MakeError(EPERM, "its socket belongs to pid={}", job->credentials().pid);
+    }
+    SF_RETURN_IF_ERROR(SendHello(*job));
   }
-  SF_ASSIGN_OR_RETURN(FileDescriptor socket, ConnectInNamespace(process));
-  auto job = std::make_shared<const JobConnection>(std::move(socket));
-  // Any process can take the name of another user's job.
-  if (job->credentials().pid != process.pid) {
-    return MakeError(EPERM, "its socket belongs to pid={}", job->credentials().pid);
+  if (dependency == JobDependency::kUntilJobEnds) {
+    known_jobs_[process.name] = job;
+    candidate_jobs_.erase(process.name);
+  } else if (entry == known_jobs_.end()) {
+    candidate_jobs_[process.name] = job;
   }
-  SF_RETURN_IF_ERROR(SendHello(*job));
-  known_jobs_[process.name] = job;
   return job;
 }
 
 Result<JobConnections> JobTable::ConnectToUserJobs(uid_t uid, bool is_exclusive) {
   SF_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListJobNames());
   const std::scoped_lock lock(mutex_);
-  std::erase_if(candidate_jobs_, [](const auto& entry) { return entry.second.expired(); });
+  RemoveClosedCandidates();
   JobConnections jobs;
   for (const std::string& name : names) {
     const bool may_reuse = !is_exclusive && candidate_jobs_.contains(name);

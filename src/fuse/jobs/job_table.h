@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "mount_protocol/job.h"
+#include "mount_protocol/mount_table.h"
 #include "mount_protocol/process_tree.h"
 
 namespace stripeflow::mount {
@@ -74,6 +75,9 @@ struct JobFailure {
   std::string description;
 };
 
+// How long the end of the mount fails a job.
+enum class JobDependency : std::uint8_t { kUntilJobEnds, kWhileConnectionIsHeld };
+
 // Finds the jobs of callers: see mount_protocol/job.h. Thread-safe. Its functions read /proc, so
 // they must not run on a shard.
 class JobTable {
@@ -81,40 +85,49 @@ class JobTable {
   explicit JobTable(std::string_view mount_point);
 
   // Starts the thread that answers ending jobs while `fuse_descriptor` is connected.
-  Status Start(int fuse_descriptor);
+  Status Start(int fuse_descriptor, MountIdentity identity);
   void Stop() { thread_ = {}; }
 
   // Fails if `caller` may be in a job that could not be told of a failure.
-  Result<JobSettings> FindJobs(const fuse_ctx& caller);
+  Result<JobSettings> FindJobs(const fuse_ctx& caller,
+                               JobDependency dependency = JobDependency::kUntilJobEnds);
   // Returns true once for each thread between two calls of ForgetThreads. It does not block.
   bool RecordThread(pid_t thread_id);
+  bool IsThreadRecorded(pid_t thread_id);
   // Call it periodically, since thread ids are reused.
   void ForgetThreads();
   // Call it before the reply, so that the job cannot end first.
   Status ReportFailure(const JobFailure& failure);
   // Fails each job that is known to use the mount, once.
   void ReportStop(const std::vector<Ancestor>& exempt_processes = {});
-  // The same after an ordinary unmount, but not for the jobs that have started this process.
-  void ReportUnmount();
+  // The same at the end of the mount. An ordinary unmount fails no job that has started this
+  // process.
+  void ReportEnd();
 
  private:
   using ConnectionPtr = std::shared_ptr<const JobConnection>;
 
+  bool HasBeenUnmounted() const;
   Result<std::vector<Ancestor>> ListVisibleAncestors(pid_t thread_id) const;
-  Result<JobSettings> ConnectToAncestors(const std::vector<Ancestor>& ancestors);
-  Result<ConnectionPtr> ConnectToProcess(const Ancestor& process);
+  Result<JobSettings> ConnectToAncestors(const std::vector<Ancestor>& ancestors,
+                                         JobDependency dependency);
+  Result<ConnectionPtr> ConnectToProcess(const Ancestor& process, JobDependency dependency);
   // With `is_exclusive`, the connections are new and not kept for reuse.
   Result<JobConnections> ConnectToUserJobs(uid_t uid, bool is_exclusive);
   Status ReportToUserJobs(uid_t uid, const JobFailure& failure);
   Status SendHello(const JobConnection& job) const;
-  void RemoveEndedJobs(int fuse_descriptor);
+  void RemoveClosedCandidates();
+  void RemoveEndedJobs();
 
   const JobMessage hello_;
   // /proc belongs to the mount's PID namespace.
   const bool is_proc_usable_;
+  int fuse_descriptor_ = -1;
+  MountIdentity identity_;
   std::mutex mutex_;
   // By job name. A job that is known to use the mount stays connected until it ends.
   std::map<std::string, ConnectionPtr> known_jobs_;
+  // The others stay connected only for a request or an open file.
   std::map<std::string, std::weak_ptr<const JobConnection>> candidate_jobs_;
   std::set<std::string> stop_reported_job_names_;
   std::mutex thread_mutex_;

@@ -27,20 +27,33 @@ JobConnections FindOpenerJobs(Shard& shard, const IoCall& call) {
   return jobs;
 }
 
+// `df` and `ls -l` query every mount point, which is no use of the mount beyond that call.
+bool IsMountPointQuery(const Request& request) {
+  const std::optional<IoCall>& call = request.io_call();
+  return call && call->file == kRootDirectoryId && std::string_view(call->name) == "stat";
+}
+
 }  // namespace
 
 Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request) {
   if (IsMountThread(request.caller().pid)) co_return JobSettings();
-  const auto find = [&jobs = shard.mount().jobs(), caller = request.caller()] {
-    return jobs.FindJobs(caller);
+  const JobDependency dependency = IsMountPointQuery(request)
+                                       ? JobDependency::kWhileConnectionIsHeld
+                                       : JobDependency::kUntilJobEnds;
+  const auto find = [&jobs = shard.mount().jobs(), caller = request.caller(), dependency] {
+    return jobs.FindJobs(caller, dependency);
   };
   co_return co_await RunOnExecutor(shard.loop(), shard.job_executor(), find);
 }
 
 bool MayStartJob(Shard& shard, const Request& request) {
   // Other calls follow an open, or use a descriptor that `run` has inherited.
-  return request.io_call() && request.io_call()->kind == IoCallKind::kMetadata &&
-         request.caller().pid != 0 && shard.mount().jobs().RecordThread(request.caller().pid);
+  const pid_t thread_id = request.caller().pid;
+  const std::optional<IoCall>& call = request.io_call();
+  if (!call || call->kind != IoCallKind::kMetadata || thread_id == 0) return false;
+  JobTable& jobs = shard.mount().jobs();
+  return IsMountPointQuery(request) ? !jobs.IsThreadRecorded(thread_id)
+                                    : jobs.RecordThread(thread_id);
 }
 
 bool IsJobFailure(const Request& request, const Status& status) {

@@ -4,7 +4,8 @@
 
 namespace stripeflow::mount {
 
-// Returns the jobs of the caller of `request`, and connects to them.
+// Returns the jobs of the caller of `request`, and connects to them: for a query of the mount point
+// only while the result exists.
 Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request);
 // Whether `request` may be the first of its job, which must learn of the mount's death from now on.
 bool MayStartJob(Shard& shard, const Request& request);

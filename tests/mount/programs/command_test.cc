@@ -43,7 +43,11 @@ TEST_P(FailedIoTest, RunFailsAroundMpirun) {
 
 TEST_P(FailedIoTest, RunFailsInAnotherNetworkNamespaceThanTheMount) {
   if (::geteuid() != 0) GTEST_SKIP() << "a network namespace needs root";
-  const CommandResult result = RunFailingJob("unshare --net $RUN --", "true");
+  // `run` would refuse to start beside the mounts that other tests have in other PID namespaces.
+  const CommandResult result = RunFailingJob(R"sh(unshare --net --mount sh -c '
+    grep "^stripeflow:pid:" /proc/mounts | cut -d " " -f 2 | xargs -r umount -c -l
+    exec $RUN -- "$@"' sh)sh",
+                                             "true");
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
 }
 

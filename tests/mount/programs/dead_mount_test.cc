@@ -43,12 +43,13 @@ class DeadMountTest : public ProgramFixture {
 TEST_P(DeadMountTest, AKilledMountFailsOnlyTheJobsThatCallIt) {
   const CommandResult result = RunJobs(R"sh(
     start_job earlier 'mkdir $FIRST/directory'
+    start_job observer true 'df $FIRST; ls -ld $FIRST'
     kill -KILL $MOUNT_PID
     while stat -f "$FIRST" > /dev/null; do sleep 0.05; done
     start_job later 'echo text > $FIRST/file'
     start_job other 'echo text > $SECOND/file'
     finish_jobs)sh");
-  EXPECT_EQ(result.output, "earlier=74 later=74 other=0 ") << result;
+  EXPECT_EQ(result.output, "earlier=74 observer=0 later=74 other=0 ") << result;
 }
 
 TEST_P(DeadMountTest, TheDeathOfAMountDuringTheFirstLookupFailsTheJob) {
@@ -91,10 +92,28 @@ TEST_P(DeadMountTest, AnUnmountFailsTheJobsThatHaveUsedTheMountButNotStartedIt) 
     mkdir point
     start_job user 'mv $FIRST/output $FIRST/checkpoint' 'mkdir $FIRST/output'
     start_job owner 'fusermount3 -u point' '{} {} mount point && mkdir point/directory || exit 1'
+    start_job observer true 'df $FIRST; ls -ld $FIRST'
     fusermount3 -u "$FIRST"
     finish_jobs)sh",
                           cluster().GetConfigVariable(), STRIPEFLOW_EXECUTABLE));
-  EXPECT_EQ(result.output, "user=74 owner=0 ") << result;
+  EXPECT_EQ(result.output, "user=74 owner=0 observer=0 ") << result;
+}
+
+TEST_P(DeadMountTest, AJobThatHasStartedAMountMayEndBeforeTheMountSeesItsUnmount) {
+  const CommandResult result =
+      RunScript(fmt::format(R"sh(
+    cd "$LOCAL" && mkdir point
+    $RUN -- sh -ec '{} {} mount --json point | sed -n "s/.*pid.: *\([0-9]*\).*/\1/p" > pid
+                    mkdir point/directory
+                    kill -STOP $(cat pid)
+                    while grep -q "State:.[^T]" /proc/$(cat pid)/task/*/status; do sleep 0.05; done
+                    fusermount3 -u point
+                    touch unmounted' &
+    until test -e unmounted && grep -qx stripeflow /proc/$!/comm; do kill -0 $!; sleep 0.05; done
+    kill -CONT $(cat pid)
+    wait $!)sh",
+                            cluster().GetConfigVariable(), STRIPEFLOW_EXECUTABLE));
+  EXPECT_TRUE(IsOk(result));
 }
 
 INSTANTIATE_TEST_SUITE_P(Programs, DeadMountTest, kMountAndPreload,

@@ -297,6 +297,56 @@ with contextlib.suppress(OSError):
   }
 }
 
+TEST_P(JobTest, AnAppendThatExceedsTheFileSizeLimitBehindQueuedOnesFailsTheJob) {
+  // Each statement submits three appends of two bytes at once.
+  const auto run_statement = [&](const char* statement, int size_limit) {
+    return RunScript(fmt::format(R"sh($RUN -- prlimit --fsize={} python3 -c '
+import ctypes as C, os, struct
+libc, data, context = C.CDLL(None), C.create_string_buffer(2), C.c_long()
+file = os.open("{}", os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+def create_list(*fields):
+    blocks = [C.create_string_buffer(struct.pack(*fields, C.addressof(data), 2), 256) for _ in "123"]
+    return blocks, (C.c_void_p * 3)(*map(C.addressof, blocks))
+blocks, addresses = create_list("iiiPN", file, 1, 0)
+def queue_and_wait():
+    libc.lio_listio(1, addresses, 3, None)
+    libc.aio_suspend(C.byref(addresses, 16), 1, None)
+def submit_with_libaio():
+    blocks, addresses = create_list("16xH2xIPN", 1, file)
+    assert libc.syscall({}, 3, C.byref(context)) == 0
+    arguments = context, C.c_long(3), addresses
+    has_library = hasattr(libc, "io_submit")
+    assert (libc.io_submit(*arguments) if has_library else libc.syscall({}, *arguments)) == 3
+{}')sh",
+                                 size_limit, GetPath("file"), SYS_io_setup, SYS_io_submit,
+                                 statement))
+        .exit_status;
+  };
+  for (const char* statement :
+       {"libc.lio_listio(0, addresses, 3, None)", "queue_and_wait(); os._exit(0)",
+        "queue_and_wait(); os.close(file)",
+        "queue_and_wait(); libc.aio_return(blocks[2]); C.memset(blocks[2], 0, 256)",
+        "submit_with_libaio()"}) {
+    SCOPED_TRACE(statement);
+    EXPECT_EQ(run_statement(statement, 6), 0);
+    EXPECT_EQ(run_statement(statement, 5), GetSizeLimitStatus());
+    EXPECT_EQ(run_statement(statement, 4), GetSizeLimitStatus());
+  }
+}
+
+TEST_P(JobTest, AProcessThatDoesNotSeeTheMountPointDoesNotFailTheJob) {
+  if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+  EXPECT_TRUE(IsOk(RunScript(fmt::format(R"sh(
+    cd "$LOCAL" && mkdir -m 700 private && mkdir private/point
+    {} {} mount --threads 1 private/point
+    trap 'cd /; fusermount3 -u -z "$LOCAL/private/point"' EXIT
+    cd private/point && chmod 777 .
+    $RUN -- python3 -c 'import os; os.setuid(60001); open("file", "w")'
+    $RUN -- unshare --mount sh -ec 'mount -t tmpfs none "$FIRST"; echo text > "$FIRST/file"'
+    $RUN -- unshare --mount sh -ec 'umount -l "$FIRST"; ! test -e "$FIRST/file"')sh",
+                                         cluster().GetConfigVariable(), STRIPEFLOW_EXECUTABLE))));
+}
+
 INSTANTIATE_TEST_SUITE_P(Programs, JobTest, kMountAndPreload, ::testing::PrintToStringParamName());
 
 using BufferedJobTest = WriteBehindFixture;
