@@ -19,7 +19,7 @@ Leases, sessions, the expiry of requests and orphans, return delays and all time
 | Rebuild delay | It grew or shrank by the step. | `RebuildTimer` adds up monotonic time in etcd. |
 | A stopped etcd member's check for a rollback | With a fast clock it joined, and lost its changes. | It looks for the rollback's record in its own files. |
 | Start of a certificate's validity | A host more than a day behind could not connect. | 1970. |
-| Times of writes, truncates and `utimensat` | The latest time hid later changes. | Above all times that the client has seen of the file. One case is [open](bugs/slow-clock-keeps-modification-time.md). |
+| Times of writes, truncates and `utimensat` | The latest time hid later changes. | Above all times that the client has seen of the file. Size queries [tell the servers](bugs/slow-clock-keeps-modification-time.md) what others have seen. |
 | The limits that servers and services put on those times | A slow server hid writes. | Deleted. A client follows the service's clock in both directions. |
 | End of a drain's copy | The operator's clock decided which writes counted. | The clock of the copy's writes. |
 
@@ -71,3 +71,5 @@ All counted, none measured.
 | Start of an etcd member, after any rollback | A scan of its files up to the record |
 | The library opens an existing file for writing; `utimensat` of a closed file | One size query, for at most 250 ms |
 | A write that finds a future time on a server | One more size mark |
+| The first write of an open file after a restart of its server; with incarnations above 1, also through an imported handle | One size query, for at most 250 ms |
+| A write after a size query from a faster clock, for a file in the same bucket | One size query and one lookup, for at most 250 ms |

@@ -18,11 +18,20 @@ Rejected:
 - A cluster clock that never steps back. One wrong forward step would date all later files in the future.
 - The earlier limit of one second above a server's or service's clock. With a slow server it hid writes itself.
 
-**Still open:** a write reaches only some servers. If the service's clock steps back, or two services disagree, a client that has the file open can
-miss a later time that another client has logged on other servers. Its writes leave the times unchanged until it queries the size or writes to
-one of those servers. The same holds if those servers did not answer the library's query at the open within 250 ms. The fix needs one
-order of all writes to a file, which the servers do not have.
+**Second fix:** a write reaches only some servers, so a client that had the file open could miss a later time on the others.
+No reader can tell that from an ordinary earlier write. But the order matters only if somebody has seen the later time, and every size query reaches all servers but one.
+So the query carries the client's time, and is repeated if it finds a later one. Each server keeps the maximum in memory, in 4,093 buckets of files, and returns it with
+a write's acknowledgement. A writer that is more than 0.2 s behind it loads the file's times from the servers and the record, and logs its own again.
+If that takes 250 ms, it continues from the maximum. After a server's restart, each open file queries the servers once. A truncate gets the times with its versions.
+
+Also rejected:
+
+- Raising each write to the maximum. One `find` during a wrong forward step would date all later writes in the future.
+- Logging the reported time on all servers. The first `stat` of each file would flush every disk.
+
+**Limits:** Within 0.2 s the times have no order, as within a tick on ext4. And if the write's servers have restarted since the `stat`, and those with the later time are silent,
+nothing that the writer can reach knows of it. It would have to wait for servers that it does not use.
 
 **Cost:** See [the wall clock](../wall-clock.md#cost).
 
-**Tests:** `FileTimeTest`, of which `AWriteAdvancesATimeThatOnlyOtherServersLoggedAfterItsOpen` is the expected failure, and `WriteTimeTest`.
+**Tests:** `FileTimeTest` and `WriteTimeTest`.

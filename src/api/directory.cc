@@ -39,6 +39,7 @@ Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bo
   SF_ASSIGN_OR_RETURN(state->file, ClientEngine::OpenFile(std::move(handle)));
   if (found != nullptr && found->is_created) {
     state->file->clock->ObserveRecord(found->file);
+    state->file->clock->RecordLoad(client::FileClock::kServers, std::chrono::steady_clock::now());
   } else if (found != nullptr && can_write) {
     SF_RETURN_IF_ERROR(state->client->Run<Result<std::int64_t>>(
         [&](IoThread& thread) { return LoadFileTimes(thread, state->file, found->file); }));
@@ -51,6 +52,7 @@ Task<Result<std::uint64_t>> QueryServers(IoThread& thread, FileInfo& info, bool 
                                          TimePoint deadline) {
   SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr file,
                          ClientEngine::OpenFile({info.id, info.layout, accepts_lost_size}));
+  file->clock->ObserveRecord(info);
   const Result<std::uint64_t> size = co_await thread.engine().GetSize(file, deadline);
   ApplyLoggedWriteTime(file->write_time_ns, info);
   co_return size;

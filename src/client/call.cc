@@ -47,11 +47,7 @@ std::int64_t Call::IssueFileTime() {
 }
 
 void Call::RecordAck(ServerId server, const WriteAck& ack) {
-  if (ack.write_time_ns != 0) {
-    is_time_hidden_ |=
-        file_->clock->IsBehind(ack.write_time_ns, engine_.meta.clock(), loop().Now());
-    file_->clock->ObserveTime(ack.write_time_ns);
-  }
+  write_time_check_.RecordAck(ack);
   engine_.write_order.RecordAppends(file(), ack.appends);
   RecordModeAge(*this, GetModeAgeUs(ack.appends));
   if (!ack.has_pending_notices) return;

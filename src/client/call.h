@@ -15,6 +15,7 @@
 #include "client/write/write_batcher.h"
 #include "client/write/write_confirmer.h"
 #include "client/write/write_order.h"
+#include "client/write/write_time_check.h"
 #include "protocol/placement.h"
 
 namespace stripeflow::client {
@@ -100,8 +101,8 @@ class Call {
   // Takes the write time that a server has logged.
   void RecordWriteTime(std::int64_t time_ns);
   std::int64_t IssueFileTime();
-  // Whether a server has acknowledged the call's time although it has one from a faster clock.
-  bool is_time_hidden() const { return is_time_hidden_; }
+  FileClock& file_clock() const { return *file_->clock; }
+  WriteTimeCheck& write_time_check() { return write_time_check_; }
   std::uint64_t& read_end() const { return file_->read_end; }
   void RecordProgress() const { file_->progress_time = loop().Now(); }
   TimePoint deadline() const { return deadline_; }
@@ -162,7 +163,7 @@ class Call {
   std::uint64_t buffered_end_offset_ = 0;
   std::optional<AppendAnnouncement> announced_append_;
   std::list<const ServerRequest*> requests_;
-  bool is_time_hidden_ = false;
+  WriteTimeCheck write_time_check_{*this};
   std::set<ServerId> notifying_servers_;
   std::string last_failover_;
   Placement placement_;

@@ -178,9 +178,8 @@ Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint 
 }
 
 Task<> ClientEngine::LoadWriteTime(EngineFilePtr file) {
-  // The caller may need none of the servers that are absent.
-  constexpr Duration kTimeout = 250ms;
-  std::ignore = co_await GetSize(std::move(file), context_->meta.loop().Now() + kTimeout);
+  const TimePoint deadline = context_->meta.loop().Now() + client::kTimeQueryTimeout;
+  std::ignore = co_await GetSize(std::move(file), deadline);
 }
 
 std::int64_t ClientEngine::IssueFileTime(const EngineFilePtr& file) const {

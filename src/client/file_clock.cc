@@ -38,4 +38,20 @@ bool FileClock::IsBehind(std::int64_t time_ns, const ClusterClock& cluster_clock
   return time_ns > std::max(cluster_time_ns, now.time_since_epoch().count() + offset_ns_);
 }
 
+std::int64_t FileClock::GetLatestTime(const ClusterClock& cluster_clock) {
+  const std::int64_t cluster_time_ns = cluster_clock.GetUnixTimeNs();
+  const std::scoped_lock lock(mutex_);
+  return std::max(cluster_time_ns, latest_time_ns_);
+}
+
+void FileClock::RecordLoad(Source source, TimePoint time) {
+  const std::scoped_lock lock(mutex_);
+  load_times_[source] = std::max(load_times_[source], time);
+}
+
+bool FileClock::IsLoadedAfter(Source source, TimePoint time) {
+  const std::scoped_lock lock(mutex_);
+  return load_times_[source] > time;
+}
+
 }  // namespace stripeflow::client

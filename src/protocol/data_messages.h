@@ -167,6 +167,15 @@ struct AppendHistory {
   SF_FIELDS(entries, max_age_us)
 };
 
+// What a server knows of the times that size queries may have returned for a file, which other
+// servers may have logged (journal/wall-clock.md).
+struct ReportedTimes {
+  std::int64_t max_time_ns = 0;  // An upper bound of each SizeRequest::client_time_ns, or 0.
+  std::uint64_t age_us = 0;      // A lower bound of the time since the latest of those requests.
+  std::optional<std::uint64_t> restart_age_us;  // The server has lost all earlier ones.
+  SF_FIELDS(max_time_ns, age_us, restart_age_us)
+};
+
 // Everything in the flow or call is durable and visible.
 struct WriteAck {
   static constexpr MessageType kType = 24;
@@ -180,9 +189,10 @@ struct WriteAck {
   AppendHistory appends;
   // Other mounts' kernels may still have old bytes or an old size: see WaitForWatchersRequest.
   bool has_pending_notices = false;
-  std::int64_t write_time_ns = 0;  // See FileState::GetWriteTime.
+  std::int64_t write_time_ns = 0;               // See FileState::GetWriteTime.
+  std::optional<ReportedTimes> reported_times;  // If the request had a write time.
   SF_FIELDS(position, truncate_revision, load, latest_mark, appends, has_pending_notices,
-            write_time_ns)
+            write_time_ns, reported_times)
 };
 
 // Takes a write's version without a flow: for a handoff or an extension.
@@ -218,10 +228,11 @@ struct TruncateGrant {
   Version version = 0;
   // An upper bound of the versions that writes of the file have received.
   Version last_write_version = 0;
-  // These two are set only for a request with `size`. See Truncate::hides_nothing.
+  // These three are set only for a request with `size`. See Truncate::hides_nothing.
   bool hides_nothing = false;
   std::uint32_t smaller_truncate_count = 0;  // Those that the server would keep beside this one.
-  SF_FIELDS(version, last_write_version, hides_nothing, smaller_truncate_count)
+  std::int64_t write_time_ns = 0;            // See FileState::GetWriteTime.
+  SF_FIELDS(version, last_write_version, hides_nothing, smaller_truncate_count, write_time_ns)
 };
 
 // Takes a truncate's version.
@@ -295,7 +306,9 @@ struct SizeRequest {
   bool allows_provisional = false;
   // Announces an append. Each write is then in the reply, or gets this range in its WriteAck.
   std::optional<AppendAnnouncement> append;
-  SF_FIELDS(file, min_revision, allows_provisional, append)
+  // The client reports no later time of the file without another request. 0 if it reports none.
+  std::int64_t client_time_ns = 0;
+  SF_FIELDS(file, min_revision, allows_provisional, append, client_time_ns)
 };
 
 // Opens a read flow. Its *flow offsets* address the concatenation of `extents`. Chunk `n` covers

@@ -66,6 +66,7 @@ class DataPath final : private RedundancyHost {
   ExistenceChecker existence_;
   VersionAuthority versions_;
   ChangeTable changes_;
+  ReportedTimeTable reported_times_;
   SealTable seals_;
   AppendTable appends_{loop_};
   SizeWatchTable size_watches_;

@@ -17,6 +17,16 @@ Task<Status> ServerContext::CheckFileExists(FileId file, const FileState& state)
   co_return MakeError(ESTALE, "file={} was migrated to other servers; open it again", file);
 }
 
+SizeReply ServerContext::MakeSizeReply(FileId file, const FileSummary& summary) const {
+  const FileState& state = summary.state;
+  return {.size = state.GetSize(),
+          .truncate_revision = state.GetTruncateRevision(),
+          .is_damaged = state.IsSizeDamaged(),
+          .data_size = summary.fragment_size,
+          .write_time_ns = state.GetWriteTime(),
+          .buffered_end_offset = versions.GetBufferedEndOffset(file).value_or(0)};
+}
+
 Status ServerContext::CheckFragment(const Fragment& fragment) const {
   SF_RETURN_IF_ERROR(ValidateFragment(fragment, chunk_size));
   if (fragment.tag != 0) return MakeError(EINVAL, "fragment tag={} is not 0", fragment.tag);

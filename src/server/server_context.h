@@ -4,6 +4,7 @@
 #include "redundancy/redundancy_manager.h"
 #include "server/control/append_table.h"
 #include "server/control/change_table.h"
+#include "server/control/reported_time_table.h"
 #include "server/control/seal_table.h"
 #include "server/control/size_watch_table.h"
 #include "server/control/version_authority.h"
@@ -25,6 +26,7 @@ struct ServerContext {
   ExistenceChecker& existence;
   VersionAuthority& versions;
   ChangeTable& changes;
+  ReportedTimeTable& reported_times;
   SealTable& seals;
   AppendTable& appends;
   SizeWatchTable& size_watches;
@@ -43,6 +45,7 @@ struct ServerContext {
   // Await this before answering from such a file. Returns ESTALE if it was replaced before the
   // call, or if etcd lacks it.
   Task<Status> CheckFileExists(FileId file, const FileState& state) const;
+  SizeReply MakeSizeReply(FileId file, const FileSummary& summary) const;
   // Checks a client's descriptor, and its version if this server is the home.
   Status CheckFragment(const Fragment& fragment) const;
   Status CheckMark(const SizeMark& mark) const;

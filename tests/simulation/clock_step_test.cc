@@ -33,6 +33,25 @@ class FileTimeTest : public RedundancyTest {
                                    .engine()
                                    .Write(file, {{offset, AsBytes("x")}}, GetDeadline())));
   }
+  void Truncate(std::size_t client_index, const EngineFilePtr& file) {
+    SF_EXPECT_OK(
+        scenario_.Run(scenario_.client(client_index).engine().Truncate(file, 0, GetDeadline())));
+  }
+  // A write there uses no server that WriteWithFastClocks does.
+  std::uint64_t FindDistantOffset() {
+    const ServerId home = scenario_.GetHome(file_, kWholeFile.size).id();
+    std::uint64_t offset = 0;
+    while (scenario_.GetHome(file_, offset).id() != (home + 2) % config_.server_count)
+      offset += kStripeSize;
+    return offset;
+  }
+  void RestartServers() {
+    for (const auto& server : scenario_.servers()) {
+      server->Kill();
+      server->Start();
+      scenario_.RunFor(3s);
+    }
+  }
   // Returns the modification time and the change time, in whole seconds.
   std::pair<std::int64_t, std::int64_t> GetTimes() {
     const EngineFilePtr file = *ClientEngine::OpenFile(file_.handle);
@@ -68,10 +87,7 @@ TEST_P(FileTimeTest, AWriteToEachServerAdvancesTheTimesAfterABackwardStep) {
 
 TEST_P(FileTimeTest, ATruncateAdvancesTheTimesAfterABackwardStep) {
   WriteWithFastClocks();
-  ExpectLaterTimes([&] {
-    SF_EXPECT_OK(
-        scenario_.Run(scenario_.client(1).engine().Truncate(OpenFile(1), 0, GetDeadline())));
-  });
+  ExpectLaterTimes([&] { Truncate(1, OpenFile(1)); });
 }
 
 TEST_P(FileTimeTest, WritesToAnOpenFileAdvanceTheTimesAcrossSteps) {
@@ -98,19 +114,73 @@ TEST_P(FileTimeTest, AnOverwriteAdvancesATimeThatWasLoggedAfterItsOpen) {
   ExpectLaterTimes([&] { WriteByte(1, file, kWholeFile.size); });
 }
 
-// See journal/bugs/slow-clock-keeps-modification-time.md.
 TEST_P(FileTimeTest, AWriteAdvancesATimeThatOnlyOtherServersLoggedAfterItsOpen) {
   const EngineFilePtr file = OpenFile(1);
   WriteWithFastClocks();
-  const auto is_distant = [&](std::uint64_t offset) {
-    const ServerId home = scenario_.GetHome(file_, kWholeFile.size).id();
-    return scenario_.GetHome(file_, offset).id() == (home + 2) % config_.server_count;
-  };
-  std::uint64_t offset = 0;
-  while (!is_distant(offset)) offset += kStripeSize;
+  ExpectLaterTimes([&] { WriteByte(1, file, FindDistantOffset()); });
+}
+
+TEST_P(FileTimeTest, AWriteAdvancesATimeThatWasReportedBeforeTheStep) {
+  const EngineFilePtr file = OpenFile(1);
+  SetClockOffsets(60min);
+  SampleClock(0);
+  WriteByte(0, OpenFile(0), kWholeFile.size);
   const auto before = GetTimes();
-  WriteByte(1, file, offset);
-  test::ExpectKnownFailure(GetTimes() > before, /*failure=*/false, /*success=*/true);
+  SetClockOffsets(0s);
+  SampleClock(0);
+  WriteByte(1, file, FindDistantOffset());
+  EXPECT_GT(GetTimes(), before);
+}
+
+TEST_P(FileTimeTest, AWriteAdvancesATimeThatWasReportedBeforeItsServersRestarted) {
+  const EngineFilePtr file = OpenFile(1);
+  WriteWithFastClocks();
+  ExpectLaterTimes([&] {
+    RestartServers();
+    WriteByte(1, file, FindDistantOffset());
+  });
+}
+
+TEST_P(FileTimeTest, AWriteAdvancesAReportedTimeWhileItsServersArePaused) {
+  const EngineFilePtr file = OpenFile(1);
+  WriteWithFastClocks();
+  ExpectLaterTimes([&] {
+    Node& home = scenario_.GetHome(file_, kWholeFile.size);
+    home.SetPaused(true);
+    WriteByte(1, file, FindDistantOffset());
+    home.SetPaused(false);
+  });
+}
+
+TEST_P(FileTimeTest, AWriteAdvancesTheTimeOfATruncateAfterItsOpen) {
+  const EngineFilePtr file = OpenFile(1);
+  SetClockOffsets(60min);
+  SampleClock(0);
+  Truncate(0, OpenFile(0));
+  SetClockOffsets(0s);
+  ExpectLaterTimes([&] { WriteByte(1, file, 0); });
+}
+
+TEST_P(FileTimeTest, ATruncateAndAnExtensionAdvanceATimeThatWasLoggedAfterTheirOpen) {
+  const EngineFilePtr truncated = OpenFile(1);
+  const EngineFilePtr extended = OpenFile(1);
+  WriteWithFastClocks();
+  ExpectLaterTimes([&] { Truncate(1, truncated); });
+  ExpectLaterTimes([&] {
+    SF_EXPECT_OK(scenario_.Run(
+        scenario_.client(1).engine().Extend(extended, FindDistantOffset() + 1, GetDeadline())));
+  });
+}
+
+TEST_P(FileTimeTest, AFastQueryAloneLeavesLaterWritesInThePresent) {
+  const EngineFilePtr file = OpenFile(1);
+  SetClockOffsets(60min);
+  SampleClock(0);
+  GetTimes();
+  SetClockOffsets(0s);
+  SampleClock(0);
+  ExpectLaterTimes([&] { WriteByte(1, file, 0); });
+  EXPECT_LE(GetTimes().first, Duration(scenario_.control_loop().GetUnixTimeNs()) / 1s);
 }
 
 SF_INSTANTIATE_REDUNDANCY_TEST(FileTimeTest);

@@ -17,9 +17,14 @@ namespace {
 
 constexpr Duration kBufferedEndPollInterval = 10ms;
 
+std::int64_t GetLatestTime(const Call& call) {
+  return call.file_clock().GetLatestTime(call.engine().meta.clock());
+}
+
 Task<Result<SizeReply>> FetchSize(Call& call, ServerId server, Revision min_revision,
                                   bool allows_provisional) {
-  const SizeRequest request{call.file(), min_revision, allows_provisional, call.announced_append()};
+  SizeRequest request{call.file(), min_revision, allows_provisional, call.announced_append()};
+  if (!call.write_time_check().is_querying()) request.client_time_ns = GetLatestTime(call);
   SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
                          co_await CallServer(call, server, "size query", request));
   if (reply.size > kMaxFileSize) {
@@ -275,8 +280,17 @@ Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
 }
 
 Task<Result<std::uint64_t>> RunGetSize(Call& call) {
-  SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
-  co_return known.size;
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  // The caller may report the file's time, so each server must have been told of one as late.
+  for (;;) {
+    const TimePoint start_time = call.loop().Now();
+    const std::int64_t sent_time_ns = GetLatestTime(call);
+    SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
+    const Duration lead = Duration(GetLatestTime(call) - sent_time_ns);
+    if (lead > call.loop().Now() - start_time + kFileTimeTolerance) continue;
+    call.file_clock().RecordLoad(FileClock::kServers, start_time);
+    co_return known.size;
+  }
 }
 
 Task<Result<AppendPosition>> RunGetEndPosition(Call& call) {
@@ -313,7 +327,8 @@ Task<Status> RunExtend(Call& call, std::uint64_t size) {
                          co_await FetchVersion(call, mark.home, /*end_offset=*/0));
   SF_CO_RETURN_IF_ERROR(call.CheckFence());
   mark.version = grant.mark_version;
-  co_return co_await WriteSizeMark(call, mark);
+  SF_CO_RETURN_IF_ERROR(co_await WriteSizeMark(call, mark));
+  co_return co_await call.write_time_check().LogAgainIfHidden(mark);
 }
 
 }  // namespace stripeflow::client

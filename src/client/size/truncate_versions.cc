@@ -12,6 +12,7 @@ constexpr std::uint32_t kMinWriteHoldMs = 4;
 Task<Status> FetchGrant(Call& call, ServerId server, TruncateVersionRequest request,
                         TruncateGrant& grant) {
   SF_CO_ASSIGN_OR_RETURN(grant, co_await CallServer(call, server, "truncate version", request));
+  call.file_clock().ObserveTime(grant.write_time_ns);
   co_return Status();
 }
 

@@ -100,8 +100,8 @@ class WriteCall {
     const auto write_slice = [this] { return call_.RunWithinVersionLifetime(WriteNextSlice()); };
     const Status status = co_await slicer_.RunSlices(tasks_, write_slice);
     SF_CHECK(!status.ok() || durable_size_ == total_size_);  // I16
-    if (!status.ok() || !call_.is_time_hidden()) co_return status;
-    co_return co_await WriteSizeMark(call_, mark_);
+    if (!status.ok()) co_return status;
+    co_return co_await call_.write_time_check().LogAgainIfHidden(mark_);
   }
 
   // Await it after Run.

@@ -1,5 +1,7 @@
 #include "fuse/inodes/file_table.h"
 
+#include "client/call.h"
+
 namespace stripeflow::mount {
 
 FileTable::FileTable(ClusterLink& link, const KernelAccess& kernel, std::size_t write_behind_size)
@@ -11,6 +13,14 @@ std::shared_ptr<FileNode> FileTable::Find(FileId id) const {
 }
 
 Result<std::shared_ptr<FileNode>> FileTable::Update(const FileInfo& info) {
+  const bool is_cached = nodes_.contains(info.id);
+  SF_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, UpdateNode(info));
+  // The file is new, or a size query precedes its open.
+  if (!is_cached) node->file->clock->RecordLoad(client::FileClock::kServers, link_.loop().Now());
+  return node;
+}
+
+Result<std::shared_ptr<FileNode>> FileTable::UpdateNode(const FileInfo& info) {
   std::shared_ptr<FileNode> node = Find(info.id);
   if (!node) {
     if (nodes_.size() >= eviction_threshold_) {
@@ -33,7 +43,7 @@ Result<std::shared_ptr<FileNode>> FileTable::Update(const FileInfo& info) {
 Task<Result<std::shared_ptr<FileNode>>> FileTable::Load(FileId id) {
   if (std::shared_ptr<FileNode> node = Find(id)) co_return node;
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await link_.LookUpFile(id));
-  co_return Update(info);
+  co_return UpdateNode(info);
 }
 
 Handle& FileTable::OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSettings job) {

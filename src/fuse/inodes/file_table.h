@@ -37,6 +37,8 @@ class FileTable {
  private:
   static constexpr std::size_t kMaxCachedCount = 2048;
 
+  Result<std::shared_ptr<FileNode>> UpdateNode(const FileInfo& info);
+
   ClusterLink& link_;
   KernelAccess kernel_;
   WriteBehindBudget budget_;

@@ -6,6 +6,7 @@
 #include "protocol/mode_age.h"
 #include "server/control/migration_service.h"
 #include "server/control/seek.h"
+#include "server/control/size_batch_service.h"
 #include "store/log/commit_record.h"
 
 namespace stripeflow {
@@ -47,6 +48,7 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
   RegisterHandler(&ControlService::UpdateReadLease);
   RegisterHandler(&ControlService::Seek);
   RegisterMigrationHandlers(context_);
+  RegisterSizeBatchHandler(context_);
 }
 
 Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest request,
@@ -86,6 +88,7 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
   const bool is_caught_up = context_.redundancy.IsCaughtUp();
   SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(request.file));
   TruncateGrant grant = context_.versions.GrantTruncateVersion(request.file, write_hold);
+  grant.write_time_ns = state.GetWriteTime();
   grant.smaller_truncate_count = std::ranges::count_if(state.truncates, [&](const Truncate& kept) {
     return !kept.hides_nothing && kept.size < *request.size;
   });
@@ -142,7 +145,8 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
                      .load = GetWriteLoad(),
                      .appends = context_.appends.ListAppends(request.file),
                      .has_pending_notices = has_pending_notices,
-                     .write_time_ns = commit.write_time_ns};
+                     .write_time_ns = commit.write_time_ns,
+                     .reported_times = context_.reported_times.GetTimes(request.file)};
 }
 
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
@@ -241,6 +245,7 @@ Task<Status> ControlService::WaitUntilCurrent(FileId file, Revision revision) {
 
 Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   const FileId file = request.file;
+  context_.reported_times.RecordRequest(request);
   if (request.append) context_.appends.RecordAppend(file, *request.append);
   if (!context_.redundancy.IsCaughtUp()) {
     const std::vector<Extent> no_ranges;
@@ -266,13 +271,12 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   if (!state.damage_marks.empty() && state.GetTruncateRevision() < request.min_revision) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);
   }
-  co_return SizeReply{state.GetSize(),
-                      state.GetTruncateRevision(),
-                      state.IsSizeDamaged(),
-                      summary.fragment_size,
-                      state.GetWriteTime(),
-                      is_provisional,
-                      context_.versions.GetBufferedEndOffset(file).value_or(0)};
+  const TimePoint size_lease_expiry = context_.changes.GetBrokenSizeLeaseExpiry(file);
+  if (size_lease_expiry > context_.loop.Now())
+    co_await SleepUntil(context_.loop, size_lease_expiry);
+  SizeReply reply = context_.MakeSizeReply(file, summary);
+  reply.is_provisional = is_provisional;
+  co_return reply;
 }
 
 Task<Result<ChangeReply>> ControlService::GetChanges(ChangeRequest request,

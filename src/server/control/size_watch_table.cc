@@ -92,6 +92,8 @@ void SizeWatchTable::SendNotice(FileId file, std::uint64_t session_id, const Wat
 Task<bool> SizeWatchTable::WaitForWatchers(FileId file, std::uint64_t writer_session_id,
                                            TimePoint deadline) {
   if (HasUnknownWatches()) co_await SleepUntil(loop_, unknown_watch_expiry_);
+  const TimePoint lease_expiry = changes_.GetSizeLeaseExpiry(file);
+  if (lease_expiry > loop_.Now()) co_await SleepUntil(loop_, lease_expiry);
   const NoticeList notices = ListPendingNotices(file, writer_session_id);
   for (const std::shared_ptr<Notice>& notice : notices) {
     if (notice->deadline <= loop_.Now()) continue;

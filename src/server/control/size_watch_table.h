@@ -42,7 +42,8 @@ class SizeWatchTable {
   void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id);
   // Whether a change must not return to its caller before WaitForWatchers.
   bool HasPendingNotices(FileId file, std::uint64_t writer_session_id) const {
-    return HasUnknownWatches() || !ListPendingNotices(file, writer_session_id).empty();
+    return HasUnknownWatches() || changes_.GetSizeLeaseExpiry(file) > loop_.Now() ||
+           !ListPendingNotices(file, writer_session_id).empty();
   }
   // Returns false if a notice from before this call is still pending at `deadline`.
   Task<bool> WaitForWatchers(FileId file, std::uint64_t writer_session_id, TimePoint deadline);

@@ -207,6 +207,7 @@ void WriteFlow::AppendMark() {
   SF_CHECK(unreceived_count_ == 0 && (pending_append_count_ == 0 || !may_run_out_of_space_));  // I7
   std::vector<SizeMark> marks;
   if (mark_) marks.push_back(*std::exchange(mark_, std::nullopt));
+  ack_.reported_times = resources_.context.reported_times.GetTimes(file_);
   UpdateFile record =
       ServerContext::MakeMarkRecord(file_, std::move(marks), std::exchange(write_time_ns_, 0));
   ++pending_append_count_;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/data_messages.h"
+
+// The size queries of several files in one request (journal/listings.md).
+namespace stripeflow {
+
+inline constexpr std::size_t kMaxSizeBatchCount = 512;
+
+struct SizeBatchReply {
+  struct Entry {
+    // Absent if the server would have to wait or to return an error, as a SizeRequest does.
+    std::optional<SizeReply> size;
+    // For kReadLeaseTerm from the request, no write with a later size mark on this server returns,
+    // and no size query shows that mark (specs/size_lease.pml). Truncates are not covered.
+    bool is_leased = false;
+    SF_FIELDS(size, is_leased)
+  };
+  std::vector<Entry> entries;
+  SF_FIELDS(entries)
+};
+
+struct SizeBatchRequest {
+  static constexpr MessageType kType = 330;
+  using Reply = SizeBatchReply;
+  struct Entry {
+    SizeRequest query;  // Without `append`.
+    bool requests_lease = false;
+    SF_FIELDS(query, requests_lease)
+  };
+  std::vector<Entry> entries;  // At most kMaxSizeBatchCount.
+  SF_FIELDS(entries)
+};
+
+}  // namespace stripeflow
