@@ -15,7 +15,7 @@ Writing all pages whole had been tried and undone for its cost.
 
 The fence and the rewrite follow the reply to the write-back, and `msync` waits for them. So no page is locked while the mount waits for the append lock, and one rewrite covers up to 4 MiB of nearby pages.
 
-**Limit.** A write that fails after the page was read can take effect between a store and its `msync`. The kernel reports only that the page is dirty, so the mount cannot tell that
+**Limit.** A write that fails after the page was read can take effect between a store of a byte's old value and its `msync`. The kernel reports only that the page is dirty, so the mount cannot tell that
 from a live write to a byte that the program has not touched, which must win. NFS writes the whole page, and loses the live write instead.
 
 **Cost (counted).** One round trip before each read of pages of a file that is open for reading and writing, and one for each batch of write-backs. An unresolved truncate costs one etcd commit for each

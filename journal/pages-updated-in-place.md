@@ -9,6 +9,7 @@ the limit of the copies. The [repair through `/proc`](bugs/page-drop-loses-read.
 | Rule | Reason |
 |---|---|
 | An update's comparison and a write-back exclude each other. | The update would restore the bytes from before the write-back. |
+| It leaves out the bytes that the program has changed. | The write may have [failed before that store](bugs/late-write-replaces-mapped-stores.md). |
 | The store itself excludes nothing. | It needs the page's lock, which `fuse_page_mkwrite` holds while it waits for a write-back. |
 | A write-back of an updated page reads that page from the kernel again. | Its request may have the bytes from before the update. |
 | It leaves out the bytes of a running store, and the update writes them afterwards. | It cannot tell whether the store has happened. |

@@ -2,11 +2,12 @@
 // and the mount updates the page in place. The program stores 0 or 2, directly or with a read that
 // has pinned the page, and dirties the page through its other bytes.
 //
-// Properties: a write-back writes only what the program has stored. A store is kept unless the
-// other host's write is concurrent and the page does not show it yet. In the end the page equals the
-// file, and no process waits for ever.
+// Properties: a write-back writes only what the program has stored. A store is kept if the page
+// already shows the other host's write, or if it has changed the byte and is not written back when
+// that write takes effect. In the end the page equals the file, and no process waits for ever.
 //
 // weakened: DROP_PAGE          The mount invalidates the page instead.
+// weakened: NO_COMPARISON      An update also replaces a byte that the program has changed.
 // weakened: TRUST_REQUEST      A write-back uses the bytes of its request after an update.
 // weakened: NO_COPY_LOCK       An update reads and compares during a write-back.
 // weakened: LOCK_DURING_STORE  An update keeps write-backs waiting until its store has ended.
@@ -90,8 +91,12 @@ active proctype WriteBack() {
 }
 
 active proctype WriteAndUpdate() {
-  byte value;
-  file = 1;
+  byte value, old_value;
+  bool is_changed;
+  d_step {
+    file = 1;
+    expected = (page != copy && !is_writing_back -> page : 255)
+  };
 #ifndef NO_COPY_LOCK
   d_step { !is_copy_locked -> is_copy_locked = true };
 #endif
@@ -99,13 +104,17 @@ active proctype WriteAndUpdate() {
   d_step {
     is_storing = value != copy;
     was_updated = is_storing;
+    old_value = copy;
     copy = value;
 #if !defined(NO_COPY_LOCK) && !defined(LOCK_DURING_STORE)
     is_copy_locked = false
 #endif
   };
+#ifndef NO_COMPARISON
+  is_changed = page != old_value;
+#endif
   if
-  :: is_storing ->
+  :: is_storing && !is_changed ->
      d_step {
        !is_page_locked -> assert(value == 1); page = value; shows_write = true;
 #ifdef DROP_PAGE

@@ -15,6 +15,17 @@
 **Fix:** The mount [fences the homes](../fences-for-mapped-stores.md) before each read of writable pages and after each write-back.
 Release 0.4.0 only revoked unused credits at a new `WatchPages`, which missed a late truncate, a returning server and an older mapping.
 
+A write that fails after the page was read can still take effect between a store and its `msync`. The first [in-place update](../pages-updated-in-place.md) then replaced the store.
+It now reads each changed run from the kernel directly before its notification, and leaves out the bytes that differ from the copy. Their write-back gives them a later version.
+
+**Remaining:** A store of a byte's old value in that interval, which [the kernel does not report](../fences-for-mapped-stores.md), and a store between that read and the notification, which are consecutive system calls.
+
+| Option for the second case | Why it was not built |
+|---|---|
+| Compare and swap in a process that maps the page | Its fault waits for a running write-back, which can wait for the writer's append lock, and the mount then has to drop pinned pages. It also dirties the page, so during a failover each write would cause a rewrite. |
+| [Delay the stores](../splice-of-mapped-pages.md) | A waiting store holds the page's lock, which the notification needs. |
+| The writer confirms that it was alive after the update; otherwise `msync` gives `EIO` | It would cover both cases. It needs a new message on every write path, and a lost one would fail `msync`. |
+
 **Failed attempt:** Each write-back first tried to write its pages whole, ordered like an append, as those with many small changes do.
 That passed all three cases, except for the returning server in some runs on an overloaded host. It was undone after two independent model-run tests of the mount:
 
@@ -25,4 +36,4 @@ That passed all three cases, except for the returning server in some runs on an 
 | [`msync` was up to 90 times slower](rewrites-of-pages-delay-msync.md) | Bounded, by giving up on most small ranges |
 | Another mount's append waited 0.5 s for the lock | No fix |
 
-**Test:** `SizeWatchTest.LateDataDoesNotReplaceTheBytesOfAnEarlierMapping`, `ChangeFenceTest.NoFailedTruncateTakesEffectAfterIt` and `MappedFileTest.StoresOfEqualBytesAreWrittenWhileADiskIsAbsent`.
+**Test:** `MappedFileTest.AWriteBetweenAStoreAndItsMsyncDoesNotReplaceIt`, `SizeWatchTest.LateDataDoesNotReplaceTheBytesOfAnEarlierMapping`, `ChangeFenceTest.NoFailedTruncateTakesEffectAfterIt` and `MappedFileTest.StoresOfEqualBytesAreWrittenWhileADiskIsAbsent`.

@@ -644,6 +644,22 @@ TEST_F(MappedFileTest, AStoreDirectlyAfterAnUpdateIsKept) {
   pass_turns(file_, 'a', 'b');
 }
 
+// The mount cannot tell this write from one that has failed before the stores.
+TEST_F(MappedFileTest, AWriteBetweenAStoreAndItsMsyncDoesNotReplaceIt) {
+  std::string expected(64 * kKiB, 'w');
+  WriteAt(file_, 0, std::string(expected.size(), '-'));
+  SharedMapping mapping(file_, expected.size(), kReadWrite);
+  ASSERT_EQ(mapping.GetText().find('w'), std::string::npos);
+  for (const std::size_t offset : {0, 100, 4093, 30000}) {
+    mapping.Store(offset, "stored");
+    expected.replace(offset, 6, "stored");
+  }
+  WriteAt(other_, 0, std::string(expected.size(), 'w'));
+  EXPECT_TRUE(mapping.GetText() == expected);
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected);
+}
+
 TEST_F(MappedFileTest, SeekDataFindsAStore) {
   ASSERT_EQ(::ftruncate(file_.get(), 2 * kMiB), 0);
   SharedMapping mapping(file_, 2 * kMiB, kReadWrite);

@@ -15,6 +15,7 @@
 #include <tuple>
 
 #include "base/file_descriptor.h"
+#include "base/result.h"
 #include "fuse/detached_thread.h"
 #include "fuse/inodes/inflated_size.h"
 #include "fuse/pages/page_extents.h"
@@ -62,6 +63,21 @@ bool QueryUntilApplied(int descriptor) {
     if (cached && get_fields(*cached) == get_fields(*reply)) return true;
   }
   return false;
+}
+
+// Returns those bytes of `extent` that are below the size, or nullopt if their page is not cached.
+Result<std::optional<ByteVector>> ReadCachedBytes(int descriptor, Extent extent) {
+  // A read past the size would apply a getattr reply. The mount fails that of an absent page.
+  const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
+  if (!cached) return MakeSystemError("statx");
+  ByteVector bytes(std::clamp<std::uint64_t>(cached->stx_size, extent.offset, extent.end()) -
+                   extent.offset);
+  const ssize_t size =
+      bytes.empty() ? 0
+                    : ::syscall(SYS_pread64, descriptor, bytes.data(), bytes.size(), extent.offset);
+  if (size < 0) return std::optional<ByteVector>();
+  bytes.resize(size);
+  return std::optional(std::move(bytes));
 }
 
 // The result is invalid unless `path` leads to `file`.
@@ -121,6 +137,31 @@ bool KernelInode::RaiseSize(std::uint64_t size) const {
   return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size) == EFAULT;
 }
 
+bool KernelInode::StoreChanges(const std::vector<WriteExtent>& changes,
+                               WriteExtent old_bytes) const {
+  // Not RunOnFile, whose thread cannot send notifications: a store is lost if it falls between the
+  // comparison of its byte and the notification.
+  const FileDescriptor file =
+      OpenVerifiedFile(fmt::format("{}/{}", connection_.hidden_directory, file_),
+                       O_RDONLY | kCachedOpenFlag, {connection_.device, file_});
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  for (const auto& [offset, data] : changes) {
+    const auto cached = ReadCachedBytes(file.get(), {offset, data.size()});
+    if (!cached.ok()) return false;
+    if (!*cached) continue;
+    const ByteVector& bytes = **cached;
+    const auto is_unchanged = [&, start = offset - old_bytes.offset](std::size_t index) {
+      return index >= bytes.size() || bytes[index] == old_bytes.data[start + index];
+    };
+    for (std::size_t start = 0, end = 0; start < data.size(); start = ++end) {
+      while (end < data.size() && is_unchanged(end)) ++end;
+      if (end != start && !StoreBytes(offset + start, data.subspan(start, end - start)))
+        return false;
+    }
+  }
+  return true;
+}
+
 bool KernelInode::StoreBytes(std::uint64_t offset, ByteView data) const {
   const fuse_notify_store_out store{
       .nodeid = file_, .offset = offset, .size = static_cast<std::uint32_t>(data.size())};
@@ -173,16 +214,9 @@ std::optional<PageMap> KernelInode::ReadCachedPages(Extent extent) const {
   const auto read_pages = [extent, pages](int descriptor) {
     ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
     for (std::uint64_t offset = extent.offset; offset < extent.end(); offset += kPageSize) {
-      // A read past the size would apply a getattr reply. The mount fails that of an absent page.
-      const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
-      if (!cached) return false;
-      ByteVector page(std::clamp<std::uint64_t>(cached->stx_size, offset, offset + kPageSize) -
-                      offset);
-      const ssize_t size =
-          page.empty() ? 0 : ::syscall(SYS_pread64, descriptor, page.data(), page.size(), offset);
-      if (size < 0) continue;
-      page.resize(size);
-      pages->emplace(offset, std::move(page));
+      Result<std::optional<ByteVector>> page = ReadCachedBytes(descriptor, {offset, kPageSize});
+      if (!page.ok()) return false;
+      if (*page) pages->emplace(offset, std::move(**page));
     }
     return true;
   };

@@ -8,11 +8,13 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "protocol/layout.h"
+#include "stripeflow/types.h"
 
 namespace stripeflow::mount {
 
@@ -63,9 +65,10 @@ class KernelInode {
   bool DiscardPages(std::uint64_t offset, std::uint64_t size = 0) const;
   // Sets the size to `size`, unless it is larger already. Also works during a truncate.
   bool RaiseSize(std::uint64_t size) const;
-  // Copies `data` into the cached pages, which stay mapped and do not become dirty. It raises the
-  // size to the end of `data`, and caches each absent page that it fills.
-  bool StoreBytes(std::uint64_t offset, ByteView data) const;
+  // Copies `changes`, each within a page, into the cached pages of a backing inode, which stay
+  // mapped and do not become dirty. It leaves out the bytes that differ from `old_bytes`, since a
+  // program has stored those. It can raise the size to the end of a change.
+  bool StoreChanges(const std::vector<WriteExtent>& changes, WriteExtent old_bytes) const;
 
   // The next five make system calls on the file, through the hidden directory. If the mount
   // point no longer leads to this mount, they need a descriptor of `opener_thread_id`.
@@ -86,6 +89,7 @@ class KernelInode {
   std::optional<PageMap> ReadCachedPages(Extent extent) const;
 
  private:
+  bool StoreBytes(std::uint64_t offset, ByteView data) const;
   bool Invalidate(std::int64_t offset, std::int64_t size) const;
   // Runs `action` on a new thread, with a descriptor of the file that has `open_flags`.
   bool RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout,

@@ -14,6 +14,14 @@ fuse_entry_param MakeBackingEntry(FileId id, std::uint64_t size) {
   return entry;
 }
 
+// Returns 0 without one. The page copies last for as long as such a handle is open.
+std::uint64_t FindReadWriteHandle(Shard& shard, FileId id) {
+  for (const auto& [handle_id, handle] : shard.files().handles()) {
+    if (handle.node->id == id && handle.can_read() && handle.can_write()) return handle_id;
+  }
+  return 0;
+}
+
 }  // namespace
 
 void LookUpBackingFile(Request request, FileId id) {
@@ -41,7 +49,7 @@ Task<Status> OpenBackingFile(Shard& shard, Request& request, FileId id) {
   if (file.fh != 0) {
     node->backing.RemoveExpectedOpen(file.fh);
   } else if (node && shard.mount().connection().backing->write_back_process().IsWorker(thread_id)) {
-    file.fh = node->mapped_pages.store_blocker().FindWorkerHandle();
+    file.fh = FindReadWriteHandle(shard, id);
   }
   if (file.fh == 0) co_return MakeError(EACCES, "pid={} has not opened file={}", thread_id, id);
   ++shard.files().GetHandle(file.fh).kernel_file_count;

@@ -9,7 +9,8 @@ namespace stripeflow::mount {
 void LookUpBackingFile(Request request, FileId id);
 Task<Status> GetBackingAttributes(Shard& shard, Request& request, FileId id);
 
-// The backing file shares the handle of the open that has caused this request.
+// The backing file shares the handle of the open that has caused this request. A worker of the
+// WriteBackProcess shares any handle for reading and writing.
 Task<Status> OpenBackingFile(Shard& shard, Request& request, FileId id);
 Task<Status> ReadBackingPages(Shard& shard, Request& request, std::uint64_t handle_id,
                               Extent extent);

@@ -42,7 +42,7 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::uint64_t handle_id, 
     if (is_backing_read) {
       SF_CO_RETURN_IF_ERROR(co_await node->mapped_pages.PrepareRead(extent));
     } else {
-      SF_CO_ASSIGN_OR_RETURN(block, co_await blocker.BlockStores(extent, handle_id, timeout));
+      SF_CO_ASSIGN_OR_RETURN(block, co_await blocker.BlockStores(extent, timeout));
     }
     SF_CO_ASSIGN_OR_RETURN(const ByteView data,
                            co_await ReadData(shard.link(), node->file, extent, buffer.get()));

@@ -300,14 +300,12 @@ Task<MappedPages::Outcome> MappedPages::TryUpdate(Extent extent) {
   const Outcome outcome = co_await ComputeChanges(*update);
   if (update->changes.empty()) co_return outcome;
   const auto store = [inode = node_.backing.GetInode(), update] {
-    return std::ranges::all_of(update->changes, [&](const WriteExtent& change) {
-      return inode.StoreBytes(change.offset, change.data);
-    });
+    return inode.StoreChanges(update->changes, {update->extent.offset, update->old_bytes});
   };
   const bool is_stored = co_await RunOnExecutor(link_.loop(), executor_, store);
   const std::uint64_t end = client::GetEnd(update->changes.back());
   update->changes.clear();
-  // A store caches an absent page.
+  // A store caches a page that the kernel has just evicted.
   node_.pages.RecordRead();
   node_.backing.pages().RecordRead();
   const bool is_current = is_stored && !update->is_discarded;
@@ -345,6 +343,7 @@ Task<MappedPages::Outcome> MappedPages::ComputeChanges(Update& update) {
   update.file_bytes = std::move(*file_bytes);
   extent = limit_to_inode({extent.offset, update.file_bytes.size()});
   update.file_bytes.resize(extent.size);
+  update.old_bytes.resize(update.extent.size);
   EvictCopies(extent.size);
   std::vector<WriteExtent> changes;
   for (const std::uint64_t offset : copies.ListPages(extent)) {
@@ -360,6 +359,7 @@ Task<MappedPages::Outcome> MappedPages::ComputeChanges(Update& update) {
     }
     // The bytes of a failed write-back cannot be told from those of the change.
     if (copies.HasFailedWrite(offset)) co_return Outcome::kFailed;
+    std::ranges::copy(*copies.GetBytes(page), &update.old_bytes[offset - extent.offset]);
     std::ranges::copy(copies.FindChanges(offset, bytes), std::back_inserter(changes));
   }
   update.changes = std::move(changes);

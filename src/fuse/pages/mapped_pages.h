@@ -18,8 +18,9 @@ class FileNode;
 
 // The pages of a backing inode while its file is open for reading and writing. A direct read of any
 // file system may have pinned them, and would lose its bytes if they were dropped. So a change of
-// the file is stored into them, byte by byte (specs/page_update.pml). They are dropped only past a
-// truncate, or if the mount cannot keep them current.
+// the file is stored into them, byte by byte (specs/page_update.pml). A store that is not
+// written back yet wins, since the change may have failed before it. The pages are dropped only
+// past a truncate, or if the mount cannot keep them current.
 class MappedPages final : public KernelPages::Updater {
  public:
   // `node` owns this object, and has constructed its pages and its backing file.
@@ -64,6 +65,7 @@ class MappedPages final : public KernelPages::Updater {
   struct Update {
     Extent extent;
     ByteVector file_bytes;
+    ByteVector old_bytes;              // The copies of the changed pages before the update.
     std::vector<WriteExtent> changes;  // Each within a page, while the kernel stores them.
     std::vector<Extent> read_extents;  // Pages that the kernel has read again since the start.
     std::set<std::uint64_t> deferred_offsets;  // Of pages whose write-back has left out `changes`.

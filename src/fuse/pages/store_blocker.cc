@@ -19,20 +19,19 @@ constexpr Duration kMaxWorkerTimeout = 1min;
 StoreBlocker::StoreBlocker(const KernelAccess& access, FileNode& node)
     : access_(access), node_(node), state_changed_(access.loop) {}
 
-Task<Result<StoreBlocker::BlockPtr>> StoreBlocker::BlockStores(Extent extent,
-                                                               std::uint64_t handle_id,
-                                                               Duration timeout) {
+Task<Result<StoreBlocker::BlockPtr>> StoreBlocker::BlockStores(Extent extent, Duration timeout) {
   if (node_.read_write_count == 0) co_return BlockPtr();
   for (const KernelPages::TransferPtr& transfer : node_.pages.ListTransfers(extent)) {
     if (node_.pages.IsBackingRead(*transfer)) co_await node_.pages.WaitForEnd(transfer);
   }
   if (FindWritablePages(extent).size == 0) co_return BlockPtr();
+  // A page without a copy would be written back whole. No mapping is writable yet.
+  if (!node_.has_all_page_copies) co_await node_.backing.pages().Discard(extent);
   // This also lets the stores run that have waited for an earlier block.
   co_await node_.WriteBackStores(extent);
   const Extent pages = FindWritablePages(extent);
   if (pages.size == 0) co_return BlockPtr();
-  const auto entry =
-      blocks_.insert(blocks_.end(), {pages, access_.loop.Now() + timeout, handle_id});
+  const auto entry = blocks_.insert(blocks_.end(), {pages, access_.loop.Now() + timeout});
   BlockPtr block(&*entry, [this, entry](const Block* /*block*/) {
     blocks_.erase(entry);
     state_changed_.NotifyAll();
@@ -60,7 +59,6 @@ bool StoreBlocker::AreStoresBlocked(Extent extent, const BlockPtr& block) const 
 void StoreBlocker::FinishRead(BlockPtr block, pid_t thread_id) {
   if (!block || block->extent.size == 0) return;
   block->deadline = TimePoint::max();
-  block->handle_id = 0;
   tasks_.Spawn(DropFrontPages(std::move(block), thread_id));
 }
 
@@ -93,12 +91,6 @@ Task<> StoreBlocker::DelayWriteBack(Extent extent) {
     if (block == blocks_.end()) co_return;
     co_await state_changed_.WaitUntil(block->deadline);
   }
-}
-
-std::uint64_t StoreBlocker::FindWorkerHandle() const {
-  const auto block =
-      std::ranges::find_if(blocks_, [](const Block& other) { return other.handle_id != 0; });
-  return block != blocks_.end() ? block->handle_id : 0;
 }
 
 Extent StoreBlocker::FindWritablePages(Extent extent) const {

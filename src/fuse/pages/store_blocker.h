@@ -20,7 +20,6 @@ class StoreBlocker {
   struct Block {
     Extent extent;
     TimePoint deadline;
-    std::uint64_t handle_id = 0;  // Of the read, until its reply.
   };
   using BlockPtr = std::shared_ptr<Block>;
 
@@ -28,7 +27,7 @@ class StoreBlocker {
 
   // Await it before each attempt to read `extent` for the front inode. The file then has all
   // earlier stores. The result is null if no page is writable, or after `timeout`.
-  Task<Result<BlockPtr>> BlockStores(Extent extent, std::uint64_t handle_id, Duration timeout);
+  Task<Result<BlockPtr>> BlockStores(Extent extent, Duration timeout);
   // Whether no store to `extent` has been possible since BlockStores returned `block`.
   bool AreStoresBlocked(Extent extent, const BlockPtr& block) const;
   // Call it after the reply. The block lasts until `thread_id` has taken the pages, and the front
@@ -37,8 +36,6 @@ class StoreBlocker {
 
   // Await it before the reply to a write-back.
   Task<> DelayWriteBack(Extent extent);
-  // Returns a handle that a worker of the WriteBackProcess can share, or 0.
-  std::uint64_t FindWorkerHandle() const;
 
  private:
   // Spans the pages of `extent` that a mapping can store to without a request.
