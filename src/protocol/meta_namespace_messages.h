@@ -90,6 +90,16 @@ struct CreateReply {
   SF_FIELDS(file, is_created, directory)
 };
 
+// The id and layout for one new regular file, from a PrepareCreateRequest.
+struct FileReservation {
+  FileId id = 0;
+  Layout layout;
+  // Of the state that they were chosen for.
+  Revision view_revision = 0;
+  std::uint64_t directory_permission_version = 0;
+  SF_FIELDS(id, layout, view_revision, directory_permission_version)
+};
+
 // Serves creat, mkdir and symlink.
 struct CreateRequest {
   static constexpr MessageType kType = 129;
@@ -108,9 +118,11 @@ struct CreateRequest {
   Striping default_striping;
   std::string symlink_target;
   std::optional<Caller> caller;
+  // The result is kPreconditionError unless the file can still get this id and layout.
+  std::optional<FileReservation> reservation;
   RequestId request_id;
   SF_FIELDS(path, type, is_exclusive, mode, uid, gid, stripe_size, stripe_count, default_striping,
-            symlink_target, caller, request_id)
+            symlink_target, caller, reservation, request_id)
 };
 
 // Gives `file` another name. ENOENT if it has none left, and ESTALE if a copy has replaced it.

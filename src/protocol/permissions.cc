@@ -98,4 +98,14 @@ bool MaySetGroupId(const Caller& caller, const FileInfo& file) {
          HasCapability(caller, Permissions::FromFile(file), CAP_FSETID);
 }
 
+void InheritGroup(const FileInfo& directory, const std::optional<Caller>& caller, FileInfo& file) {
+  if ((directory.mode & S_ISGID) == 0) return;
+  file.gid = directory.gid;
+  if (file.type == FileType::kDirectory) {
+    file.mode |= S_ISGID;
+  } else if ((file.mode & S_IXGRP) != 0 && caller && !MaySetGroupId(*caller, file)) {
+    file.mode &= ~S_ISGID;
+  }
+}
+
 }  // namespace stripeflow

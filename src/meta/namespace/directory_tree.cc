@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "meta/locks/session_check.h"
+#include "meta/namespace/file_queries.h"
 #include "meta/namespace/hard_links.h"
 #include "meta/namespace/migration_manager.h"
 #include "meta/namespace/placement.h"
@@ -18,6 +19,11 @@ constexpr std::size_t kMaxRenameDepth = kMaxTransactionOperationCount / 2;
 Status ValidateCreateRequest(const CreateRequest& request) {
   if (request.type > FileType::kSymlink) {
     return MakeError(EINVAL, "unknown file type={}", static_cast<int>(request.type));
+  }
+  if (request.reservation &&
+      (request.type != FileType::kRegular || request.reservation->id <= kRootDirectoryId)) {
+    return MakeError(EINVAL, "file={} cannot be reserved for type={}", request.reservation->id,
+                     static_cast<int>(request.type));
   }
   const std::string& target = request.symlink_target;
   if (request.type != FileType::kSymlink) {
@@ -90,6 +96,22 @@ Task<Status> CheckNoCycle(Operation& operation, const RenameRequest& request, Fi
     ancestor = file.value.parent;
   }
   co_return Status();
+}
+
+// The id was allocated after `view_revision`, so while that is current, it is above the floor and
+// the limits of all repairs, like that of any other new file.
+Task<Status> CheckReservation(Operation& operation, const FileReservation& reservation,
+                              const FileReservation& current) {
+  if (Encode(reservation) != Encode(current)) {
+    co_return MakeError(kPreconditionError, "the reservation of file={} is outdated", current.id);
+  }
+  const std::string key = kFiles.GetKey(current.id);
+  if (!operation.is_retry()) {
+    operation.Watch(key, 0);
+    co_return Status();
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto file, co_await operation.Read<FileInfo>(key));
+  co_return file.exists() ? MakeError(EINVAL, "the reserved file={} exists", current.id) : Status();
 }
 
 Task<Status> CheckEmpty(Operation& operation, const PathReference& path, FileId directory) {
@@ -184,36 +206,67 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
                 .parent = resolved.parent,
                 .name = resolved.name,
                 .symlink_target = request.symlink_target};
-  SF_CO_ASSIGN_OR_RETURN(file.id, co_await file_ids_.Allocate(view->revision));
-  if ((parent.mode & S_ISGID) != 0) {
-    file.gid = parent.gid;
-    if (file.type == FileType::kDirectory) {
-      file.mode |= S_ISGID;
-    } else if ((file.mode & S_IXGRP) != 0 && request.caller &&
-               !MaySetGroupId(*request.caller, file)) {
-      file.mode &= ~S_ISGID;
-    }
+  if (request.reservation) {
+    file.id = request.reservation->id;
+  } else {
+    SF_CO_ASSIGN_OR_RETURN(file.id, co_await file_ids_.Allocate(view->revision));
   }
+  InheritGroup(parent, request.caller, file);
   if (file.type == FileType::kDirectory) file.striping = parent.striping;
   if (file.type == FileType::kRegular) {
     const Striping striping =
         MergeStriping({request.stripe_size, request.stripe_count},
                       MergeStriping(parent.striping, request.default_striping));
-    // A layout is permanent, and the other servers are probably about to start too.
-    if (views_.HasRestartWithin(GetStartWaitDuration(*view))) {
-      co_return MakeError(kMetaUnavailableError,
-                          "a new file waits for the servers that are starting");
-    }
-    SF_CO_ASSIGN_OR_RETURN(
-        file.layout, ChooseLayout(*view, file.id, striping.stripe_size, striping.stripe_count));
-    if (LacksDomainOfDownServer(*view, file.layout)) {
-      co_return MakeError(kMetaUnavailableError,
-                          "a new file waits for a server of a third failure domain; start one, or "
-                          "drain those that are down");
-    }
+    SF_CO_ASSIGN_OR_RETURN(file.layout, PlaceFile(*view, file.id, striping));
     operation.Watch(kMembershipKey, view->revision);
   }
+  if (request.reservation) {
+    const FileReservation current{file.id, file.layout, view->revision, parent.permission_version};
+    SF_CO_RETURN_IF_ERROR(co_await CheckReservation(operation, *request.reservation, current));
+  }
   co_return file;
+}
+
+Result<Layout> DirectoryTree::PlaceFile(const ClusterView& view, FileId id,
+                                        const Striping& striping) const {
+  // A layout is permanent, and the other servers are probably about to start too.
+  if (views_.HasRestartWithin(GetStartWaitDuration(view)))
+    return MakeError(kMetaUnavailableError, "a new file waits for the servers that are starting");
+  SF_ASSIGN_OR_RETURN(Layout layout,
+                      ChooseLayout(view, id, striping.stripe_size, striping.stripe_count));
+  if (LacksDomainOfDownServer(view, layout)) {
+    return MakeError(kMetaUnavailableError,
+                     "a new file waits for a server of a third failure domain; start one, or "
+                     "drain those that are down");
+  }
+  return layout;
+}
+
+Task<Result<PrepareCreateReply>> DirectoryTree::PrepareCreate(Operation& operation,
+                                                              const PrepareCreateRequest& request) {
+  const PathReference path{request.directory, request.name};
+  std::vector<KeyRange> keys = {{kMembershipKey}, {kDirectoryTimes.GetKey(request.directory)}};
+  hints_.PredictKeys(path, /*needs_parent=*/true, keys);
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  PrepareCreateReply reply;
+  SF_CO_ASSIGN_OR_RETURN(reply.directory,
+                         co_await ReadParent(operation, path, request.directory, std::nullopt));
+  SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, reply.directory));
+  SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
+                         co_await ResolveEntry(operation, hints_, path));
+  if (resolved.id != 0) {
+    SF_CO_ASSIGN_OR_RETURN(reply.file, co_await ReadFile(operation, path, resolved));
+    SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, *reply.file));
+    co_return reply;
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView(operation.store()));
+  const Result<FileId> id = co_await file_ids_.Allocate(view->revision);
+  if (!id.ok()) co_return reply;
+  const Result<Layout> layout =
+      PlaceFile(*view, *id, MergeStriping(reply.directory.striping, request.default_striping));
+  if (layout.ok())
+    reply.reservation = {*id, *layout, view->revision, reply.directory.permission_version};
+  co_return reply;
 }
 
 Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,

@@ -5,6 +5,7 @@
 #include "meta/membership/view_cache.h"
 #include "meta/namespace/file_id_allocator.h"
 #include "meta/namespace/path_resolver.h"
+#include "protocol/meta_create_messages.h"
 
 namespace stripeflow::meta {
 
@@ -20,6 +21,8 @@ class DirectoryTree {
         records_(records),
         file_ids_(runner) {}
 
+  Task<Result<PrepareCreateReply>> PrepareCreate(Operation& operation,
+                                                 const PrepareCreateRequest& request);
   Task<Result<CreateReply>> Create(Operation& operation, const CreateRequest& request);
   Task<Result<FileInfo>> Link(Operation& operation, const LinkRequest& request);
   Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
@@ -35,6 +38,7 @@ class DirectoryTree {
   Task<Status> PrefetchForRemove(Operation& operation, const RemoveRequest& request);
   Task<Result<FileInfo>> MakeFile(Operation& operation, const CreateRequest& request,
                                   const ResolvedPath& resolved, const FileInfo& parent);
+  Result<Layout> PlaceFile(const ClusterView& view, FileId id, const Striping& striping) const;
   // Buffers the record of `file` and its entry.
   void LinkFile(Operation& operation, FileInfo& file, const ResolvedPath& resolved);
   // Buffers the record of a file whose names have changed.
