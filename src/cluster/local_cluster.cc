@@ -8,6 +8,7 @@
 
 #include "cluster/cluster_monitor.h"
 #include "cluster/daemon.h"
+#include "protocol/meta_witness_messages.h"
 #include "tools/file_tree.h"
 
 namespace stripeflow {
@@ -73,6 +74,7 @@ class Launcher {
     SF_RETURN_IF_ERROR(options_.accepts_data_loss ? StopWaitingServers() : CheckDisksArePresent());
     AddProcesses(Role::kServer);
     SF_RETURN_IF_ERROR(WaitUntilReady(&Launcher::CheckServers));
+    SF_RETURN_IF_ERROR(monitor_->CallMeta(UpdateWitnessesRequest(), options_.timeout));
     // Each metadata service now has every server in its view, for the layouts of new files.
     return WaitUntilReady(&Launcher::CheckMetadata);
   }

@@ -27,8 +27,10 @@
 #include "meta/restore/etcd_position_sampler.h"
 #include "meta/restore/restore_manager.h"
 #include "meta/restore/revision_mapper.h"
+#include "meta/restore/witness_updater.h"
 #include "meta/service_metrics.h"
 #include "net/service.h"
+#include "protocol/meta_witness_messages.h"
 
 namespace stripeflow {
 namespace meta {
@@ -51,6 +53,17 @@ constexpr bool kNeedsConfirmedEtcd =
               ApplyStagedReplacementsRequest, ReportMembershipRequest, GetMetadataSpaceRequest,
               ReportLoadRequest, GetLoadRequest>;
 
+// The exceptions only read, or write what their sender repeats or the servers' snapshots protect.
+template <typename Request>
+constexpr bool kNeedsWitnesses =
+    kIsNoneOf<Request, LookupRequest, ReadDirectoryRequest, ListFilesRequest, GetLayoutsRequest,
+              AppendStateRequest, FindLaterAppendRequest, TruncateStateRequest, GetQuotaRequest,
+              TestLockRequest, ListSilentSessionsRequest, CheckNotMigratedRequest,
+              CheckNotRestoredRequest, GetMembershipSnapshotRequest, WaitForSnapshotsRequest,
+              FileIdFloorRequest, ProgressBarrierRequest, ShutDownRequest, SetDrainingRequest,
+              UpdateDomainRequest, ReportSpaceRequest, ReportUnreachableRequest, OpenSessionRequest,
+              CloseSessionRequest, ReleaseOrphanRequest, UpdateWitnessesRequest>;
+
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
 constexpr bool kIsLimitedBySpace = kIsNoneOf<Request, OpenSessionRequest, SetDrainingRequest>;
@@ -66,7 +79,7 @@ class RunningService final : public MetaService {
         database_(store),
         ordered_store_(database_),
         measured_store_(loop, ordered_store_),
-        guard_(loop, measured_store_, settings.GetLeaseDuration()),
+        guard_(loop, measured_store_),
         sampler_(loop, guard_, database_, *exchange_, settings.cluster_id),
         leased_store_(loop, sampler_),
         batching_store_(loop, leased_store_),
@@ -81,6 +94,7 @@ class RunningService final : public MetaService {
         attributes_(loop, events_, store_),
         membership_(runner_, views_, events_, guard_, options.rebuild_delay),
         restores_(runner_, views_, guard_),
+        witnesses_(runner_, views_, guard_, *exchange_),
         locks_(runner_, space_),
         sessions_(runner_, settings, tree_, locks_),
         request_expiry_(loop, store_),
@@ -166,7 +180,11 @@ class RunningService final : public MetaService {
     RouteOperation<ReportUnreachableRequest>(
         "report_unreachable",
         std::bind_front(ReportUnreachable, std::ref(views_), std::cref(runner_.loop())));
-    RouteOperation<RemoveServerRequest>("remove_server", RemoveServer);
+    RouteOperation<RemoveServerRequest>(
+        "remove_server", std::bind_front(&RunningService::RemoveServerAndWitness, this));
+    Route<UpdateWitnessesRequest>("update_witnesses", [this](UpdateWitnessesRequest) {
+      return witnesses_.UpdateWitnesses();
+    });
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<PublishPositionRequest>("publish_position",
                                   std::bind_front(PublishPosition, std::ref(runner_)));
@@ -245,6 +263,8 @@ class RunningService final : public MetaService {
                         [this] { return restores_.FinishIfReady(migrations_); }));
     tasks_.Spawn(
         RepeatIfConfirmed(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
+    tasks_.Spawn(RepeatIfConfirmed(WitnessUpdater::kPollInterval,
+                                   [this] { return witnesses_.UpdateIfOutdated(); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return events_.SortNewEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(views_.settings().GetLeaseDuration(),
@@ -259,24 +279,34 @@ class RunningService final : public MetaService {
     service_->HandleCalls<Request>(
         [this, &counter = call_counters_[name], handler](CallContext& context, Request request) {
           Task<Result<typename Request::Reply>> call = handler(context, std::move(request));
-          return counter.Measure(runner_.loop(), kNeedsConfirmedEtcd<Request>
-                                                     ? RunIfConfirmed(std::move(call))
-                                                     : std::move(call));
+          return counter.Measure(runner_.loop(),
+                                 kNeedsConfirmedEtcd<Request>
+                                     ? RunIfConfirmed(std::move(call), kNeedsWitnesses<Request>)
+                                     : std::move(call));
         });
   }
 
   template <typename Reply>
-  Task<Result<Reply>> RunIfConfirmed(Task<Result<Reply>> call) {
+  Task<Result<Reply>> RunIfConfirmed(Task<Result<Reply>> call, bool needs_witnesses) {
     if (expects_position_keepers_ && views_.cached_view().servers.empty()) {
       SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
       // Only a server's disk tells a new cluster from one whose etcd has lost its data.
       if (view->servers.empty()) co_return Status(kMetaUnavailableError, kNoServerMessage);
     }
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
+    if (needs_witnesses && !exchange_->CheckMajorityIsLive().ok()) {
+      SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+      exchange_->NoteView(*view);
+      SF_CO_RETURN_IF_ERROR(exchange_->CheckMajorityIsLive());
+    }
     Result<Reply> reply = co_await call;
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
-    if (expects_position_keepers_) exchange_->ExpectServers(views_.cached_view());
-    co_await exchange_->SaveLastChange(views_.cached_view().servers.size());
+    exchange_->NoteView(views_.cached_view());
+    if (needs_witnesses) {
+      SF_CO_RETURN_IF_ERROR(co_await exchange_->SaveLastChange());
+    } else {
+      co_await exchange_->TrySaveLastChange();
+    }
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
     if constexpr (std::is_same_v<Reply, FileInfo>) {
       if (reply.ok())
@@ -338,6 +368,13 @@ class RunningService final : public MetaService {
       SF_CO_RETURN_IF_ERROR(co_await sampler_.WaitForSample(reply.lease_revision));
     }
     co_return reply;
+  }
+
+  Task<Result<EmptyReply>> RemoveServerAndWitness(Operation& operation,
+                                                  const RemoveServerRequest& request) {
+    SF_CO_RETURN_IF_ERROR(co_await RemoveServer(operation, request));
+    SF_CO_RETURN_IF_ERROR(co_await witnesses_.PrepareRemoval(operation, request.server));
+    co_return EmptyReply();
   }
 
   Task<Result<MetadataSpace>> GetSpace() const { co_return space_.GetSpace(); }
@@ -404,6 +441,7 @@ class RunningService final : public MetaService {
   FileAttributes attributes_;
   Membership membership_;
   RestoreManager restores_;
+  WitnessUpdater witnesses_;
   LockManager locks_;
   SessionManager sessions_;
   RequestExpiry request_expiry_;
@@ -433,7 +471,8 @@ Task<Result<ClusterSettings>> WaitForSettings(EventLoop& loop, KeyValueStore& st
 Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, Network& network,
                                                                KeyValueDatabase& store,
                                                                MetaServiceOptions options) {
-  auto exchange = std::make_unique<meta::EtcdPositionExchange>(loop, store);
+  auto exchange =
+      std::make_unique<meta::EtcdPositionExchange>(loop, store, options.expects_position_keepers);
   const ServiceOptions service_options{.listen_address = options.listen_address,
                                        .cluster_key = options.cluster_key};
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));

@@ -33,11 +33,6 @@ struct EtcdChange {
   auto operator<=>(const EtcdChange&) const = default;
 };
 
-// How many of `server_count` storage servers save an EtcdChange before a client learns of it.
-inline std::size_t GetWitnessQuorum(std::size_t server_count) {
-  return std::min<std::size_t>(server_count / 2 + 1, 4);
-}
-
 // An entry that etcd has committed, so every majority of current members has a log that reaches it.
 // A restore starts a new log, so the fields before `entry` decide which position is the later one.
 struct EtcdPosition {

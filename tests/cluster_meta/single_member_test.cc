@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <filesystem>
 
 #include "cluster_meta/etcd_fixture.h"
@@ -48,13 +46,18 @@ TEST_P(SingleEtcdMemberTest, ADiskThatLacksOnlyTheLastChangeIsNotServed) {
   EXPECT_THAT(WaitForLookup().message(), testing::HasSubstr("etcd was rolled back"));
 }
 
-// An expected failure: no running process has seen the change.
-TEST_F(SingleEtcdMemberTest, ALostChangeIsNoticedWhileItsWitnessesAreDown) {
-  cluster_.Stop(Server(1));
-  LoseChange({Meta(0), Etcd(0), Server(0)});
+TEST_F(SingleEtcdMemberTest, EitherOfTwoServersNoticesALostChange) {
+  LoseChange({Meta(0), Etcd(0), Server(0), Server(1)});
   for (const ProcessName name : {Etcd(0), Meta(0), Server(1)}) cluster_.Start(name);
-  const Status status = WaitForLookup();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status.code(), ENOENT), "status.code()");
+  EXPECT_THAT(WaitForLookup().message(), testing::HasSubstr("etcd was rolled back"));
+}
+
+TEST_F(SingleEtcdMemberTest, AChangeIsRefusedWhileItsWitnessesAreDown) {
+  cluster_.Stop(Server(1));
+  const Status status = loop_->RunTask(ConnectToMeta()->Call(create_, loop_->Now() + 2s)).status();
+  EXPECT_EQ(status.code(), ETIMEDOUT);
+  cluster_.Start(Server(1));
+  EXPECT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/later"})));
 }
 
 TEST_F(SingleEtcdMemberTest, AnEmptyDiskIsNeitherServedNorBackedUp) {

@@ -13,6 +13,7 @@
 #include "protocol/meta_restore_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/meta_watermark_messages.h"
+#include "protocol/meta_witness_messages.h"
 #include "protocol/migration_messages.h"
 #include "protocol/obsolete_messages.h"
 #include "protocol/peer_messages.h"
@@ -60,8 +61,8 @@ using MetaRequests =
                ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
                ApplyStagedReplacementsRequest, StageReplacementRequest, GetPositionPeersRequest,
                ReportUnreachableRequest, PublishPositionRequest, ExchangeEtcdPositionRequest,
-               GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest,
-               RecordAppendVersionsRequest, FindLaterAppendRequest>;
+               UpdateWitnessesRequest, GetRequestEpochRequest, TruncateStateRequest,
+               AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -8,10 +8,12 @@ namespace {
 constexpr Duration kMaxReplyDelay = 1s;
 // After this time, one more server is asked to save a change.
 constexpr Duration kHedgeDelay = 50ms;
-// A server that is silent for this long is not waited for, once another has saved the change.
+// TrySave does not wait for a witness that is silent for this long, once another has saved.
 constexpr Duration kWitnessTimeout = 1s;
-// The same while no server has saved it.
+// The same while no witness has saved the change.
 constexpr Duration kFirstWitnessTimeout = 10s;
+// Bounds the calls that wait in the service. Their clients repeat them.
+constexpr Duration kMajorityTimeout = 10s;
 
 }  // namespace
 
@@ -37,13 +39,14 @@ Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
   const TimePoint deadline = loop_.Now() + kMaxReplyDelay;
   Witness& witness = witnesses_[request.server];
   witness.session.reset();
+  witness.saved_change = {};
   if (request.saved_change)
     witness = {session, *request.saved_change, witness.live_incarnation, deadline};
   const auto reply =
       delayed_replies_.insert(delayed_replies_.end(), {request.server, Promise<bool>(loop_)});
   const ScopeExit erase_reply([&] { delayed_replies_.erase(reply); });
   request_arrived_.NotifyAll();
-  // SaveChanges may select this server even if the reply is not delayed.
+  // RunSaveRound may select this server even if the reply is not delayed.
   co_await YieldToLoop(loop_);
   if (position_.IsAfter(request.position)) reply->requires_save.Set(false);
   const std::optional<bool> requires_save = co_await reply->requires_save.WaitUntil(deadline);
@@ -51,8 +54,11 @@ Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
   co_return ExchangeEtcdPositionReply{position_, requires_save.value_or(false)};
 }
 
-void EtcdPositionExchange::ExpectServers(const ClusterView& view) {
+void EtcdPositionExchange::NoteView(const ClusterView& view) {
   if (std::exchange(view_revision_, view.revision) == view.revision) return;
+  for (auto& [server, witness] : witnesses_) {
+    if (view.FindServer(server) == nullptr) witness.live_incarnation = 0;
+  }
   for (const ServerInfo& server : view.servers) {
     Witness& witness = witnesses_[server.id];
     const Incarnation incarnation = server.HasLiveDisk() ? server.incarnation : 0;
@@ -66,29 +72,60 @@ void EtcdPositionExchange::ExpectServers(const ClusterView& view) {
   }
 }
 
-Task<> EtcdPositionExchange::SaveLastChange(std::size_t server_count) {
-  const EtcdChange change = required_change_ = position_.last_change;
-  if (saved_change_ >= change || witnesses_.empty()) co_return;
-  quorum_ = GetWitnessQuorum(std::max(server_count, witnesses_.size()));
-  if (worker_.size() == 0) worker_.Spawn(SaveChanges());
-  while (saved_change_ < change) co_await change_saved_.Wait();
+void EtcdPositionExchange::NoteWitnessRecord(WitnessRecord record, const EtcdChange& version) {
+  if (version <= record_version_) return;
+  record_ = std::move(record);
+  record_version_ = version;
 }
 
-Task<> EtcdPositionExchange::SaveChanges() {
-  while (saved_change_ < required_change_) {
-    const EtcdChange change = position_.last_change;
-    std::size_t remaining_count = quorum_;
-    for (TimePoint hedge_time = loop_.Now(); !IsSavedByQuorum(change);) {
-      if (loop_.Now() >= hedge_time) {
-        ++remaining_count;
-        hedge_time = loop_.Now() + kHedgeDelay;
-      }
-      RequestSaves(change, remaining_count);
-      co_await request_arrived_.WaitUntil(hedge_time);
-    }
-    saved_change_ = change;
-    change_saved_.NotifyAll();
+Status EtcdPositionExchange::CheckMajorityIsLive() const {
+  const auto is_live = [this](ServerId server) { return FindLiveWitness(server) != nullptr; };
+  if (!expects_keepers_ || record_.members.empty() || HoldsForMajority(record_.members, is_live)) {
+    return {};
   }
+  return MakeError(kMetaUnavailableError,
+                   "changes of metadata wait until most of the storage servers {} are live",
+                   fmt::join(record_.members, ", "));
+}
+
+Task<Status> EtcdPositionExchange::SaveLastChange() {
+  const EtcdChange change = position_.last_change;
+  const TimePoint deadline = loop_.Now() + kMajorityTimeout;
+  while (expects_keepers_) {
+    co_await TrySave(change);
+    if (IsSavedByMajority(change)) break;
+    SF_CO_RETURN_IF_ERROR(CheckMajorityIsLive());
+    if (loop_.Now() >= deadline) {
+      co_return MakeError(kMetaUnavailableError,
+                          "no majority of the storage servers {} has saved revision={}",
+                          fmt::join(record_.members, ", "), change.revision);
+    }
+    co_await SleepFor(loop_, kHedgeDelay);
+  }
+  co_return Status();
+}
+
+Task<> EtcdPositionExchange::TrySave(EtcdChange change) {
+  while (expects_keepers_ && IsSavePending(change)) {
+    if (worker_.size() == 0) worker_.Spawn(RunSaveRound());
+    co_await round_ended_.Wait();
+  }
+}
+
+// The calls that still wait after a round start the next one.
+Task<> EtcdPositionExchange::RunSaveRound() {
+  const EtcdChange change = position_.last_change;
+  std::size_t remaining_count = record_.members.size() / 2 + 1;
+  TimePoint hedge_time = loop_.Now();
+  do {
+    if (loop_.Now() >= hedge_time) {
+      ++remaining_count;
+      hedge_time = loop_.Now() + kHedgeDelay;
+    }
+    RequestSaves(change, remaining_count);
+    co_await request_arrived_.WaitUntil(hedge_time);
+  } while (IsSavePending(change));
+  round_ended_.NotifyAll();
 }
 
 void EtcdPositionExchange::RequestSaves(const EtcdChange& change, std::size_t& remaining_count) {
@@ -96,7 +133,8 @@ void EtcdPositionExchange::RequestSaves(const EtcdChange& change, std::size_t& r
     if (remaining_count == 0) return;
     const Witness& witness = witnesses_[reply.server];
     if (reply.requires_save.is_set() || witness.session.expired() ||
-        witness.saved_change >= change) {
+        witness.saved_change >= change || witness.live_incarnation == 0 ||
+        !std::ranges::binary_search(record_.members, reply.server)) {
       continue;
     }
     reply.requires_save.Set(true);
@@ -104,20 +142,31 @@ void EtcdPositionExchange::RequestSaves(const EtcdChange& change, std::size_t& r
   }
 }
 
-bool EtcdPositionExchange::IsSavedByQuorum(const EtcdChange& change) const {
-  std::size_t saved_count = 0;
-  Duration min_silence = Duration::max();
-  const TimePoint now = loop_.Now();
-  for (const auto& [server, witness] : witnesses_) {
-    if (witness.saved_change >= change) {
-      ++saved_count;
-    } else if (const SessionPtr session = witness.session.lock();
-               witness.live_incarnation != 0 || (session && session->is_open())) {
-      min_silence = std::min(min_silence, now - witness.reply_time);
-    }
-  }
-  return saved_count >= quorum_ ||
-         min_silence > (saved_count > 0 ? kWitnessTimeout : kFirstWitnessTimeout);
+const EtcdPositionExchange::Witness* EtcdPositionExchange::FindLiveWitness(ServerId server) const {
+  const auto entry = witnesses_.find(server);
+  return entry != witnesses_.end() && entry->second.live_incarnation != 0 ? &entry->second
+                                                                          : nullptr;
+}
+
+bool EtcdPositionExchange::HasSaved(ServerId server, const EtcdChange& change) const {
+  const Witness* witness = FindLiveWitness(server);
+  return witness != nullptr && witness->saved_change >= change;
+}
+
+bool EtcdPositionExchange::IsSavedByMajority(const EtcdChange& change) const {
+  return HoldsForMajority(record_.members,
+                          [&](ServerId server) { return HasSaved(server, change); });
+}
+
+bool EtcdPositionExchange::IsSavePending(const EtcdChange& change) const {
+  if (IsSavedByMajority(change)) return false;
+  const auto has_saved = [&](ServerId server) { return HasSaved(server, change); };
+  const Duration timeout =
+      std::ranges::any_of(record_.members, has_saved) ? kWitnessTimeout : kFirstWitnessTimeout;
+  return std::ranges::any_of(record_.members, [&](ServerId server) {
+    const Witness* witness = FindLiveWitness(server);
+    return witness != nullptr && !has_saved(server) && loop_.Now() - witness->reply_time <= timeout;
+  });
 }
 
 }  // namespace stripeflow::meta

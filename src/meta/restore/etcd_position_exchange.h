@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "etcd/key_value_store.h"
+#include "meta/restore/witness_set.h"
 #include "net/service.h"
 #include "protocol/meta_membership_messages.h"
 
@@ -14,25 +15,38 @@ namespace stripeflow::meta {
 // the servers and to the etcd members that are starting. It needs no answer from etcd.
 class EtcdPositionExchange {
  public:
-  EtcdPositionExchange(EventLoop& loop, KeyValueDatabase& database)
-      : loop_(loop), database_(database), request_arrived_(loop), change_saved_(loop) {}
+  // Without `expects_keepers`, no call waits for a server.
+  EtcdPositionExchange(EventLoop& loop, KeyValueDatabase& database, bool expects_keepers)
+      : loop_(loop),
+        database_(database),
+        expects_keepers_(expects_keepers),
+        request_arrived_(loop),
+        round_ended_(loop) {}
 
   // From then on it ignores the positions of other clusters.
   void SetClusterId(std::uint64_t cluster_id);
   void Advance(const EtcdPosition& position);
   Task<Result<ExchangeEtcdPositionReply>> Exchange(SessionPtr session,
                                                    ExchangeEtcdPositionRequest request);
-  // SaveLastChange then also waits for the live servers of `view` that are not connected yet.
-  void ExpectServers(const ClusterView& view);
-  // Waits until GetWitnessQuorum(`server_count`) servers have the latest change on their disks, or
-  // all that answer, if they are fewer.
-  Task<> SaveLastChange(std::size_t server_count);
+  // Only the servers that have a live disk in `view` count as witnesses.
+  void NoteView(const ClusterView& view);
+  // Must precede the Advance to a change that follows `version`, the write of `record`.
+  void NoteWitnessRecord(WitnessRecord record, const EtcdChange& version);
+  const WitnessRecord& witness_record() const { return record_; }
+
+  // Fails with kMetaUnavailableError if there are witnesses, and at most half of them are live.
+  Status CheckMajorityIsLive() const;
+  // Succeeds once a majority of the witnesses has the latest change on disk. Otherwise it fails
+  // with kMetaUnavailableError.
+  Task<Status> SaveLastChange();
+  // For replies that acknowledge no change. It also returns if the remaining witnesses are silent.
+  Task<> TrySaveLastChange() { return TrySave(position_.last_change); }
 
  private:
   struct Witness {
     std::weak_ptr<Session> session;  // Empty if the server cannot save a position.
     EtcdChange saved_change;
-    Incarnation live_incarnation = 0;  // 0 unless the server is expected.
+    Incarnation live_incarnation = 0;  // 0 unless its disk is live.
     TimePoint reply_time;              // Of the last reply, or the deadline of a delayed one.
   };
   struct DelayedReply {
@@ -40,22 +54,27 @@ class EtcdPositionExchange {
     Promise<bool> requires_save;
   };
 
-  Task<> SaveChanges();
+  Task<> TrySave(EtcdChange change);
+  Task<> RunSaveRound();
   void RequestSaves(const EtcdChange& change, std::size_t& remaining_count);
-  bool IsSavedByQuorum(const EtcdChange& change) const;
+  const Witness* FindLiveWitness(ServerId server) const;
+  bool HasSaved(ServerId server, const EtcdChange& change) const;
+  bool IsSavedByMajority(const EtcdChange& change) const;
+  // Whether `change` lacks a majority, and a witness that still answers has not saved it.
+  bool IsSavePending(const EtcdChange& change) const;
 
   EventLoop& loop_;
   KeyValueDatabase& database_;
+  const bool expects_keepers_;
   std::uint64_t cluster_id_ = 0;
   EtcdPosition position_;
   std::list<DelayedReply> delayed_replies_;  // Oldest first.
   std::map<ServerId, Witness> witnesses_;
   Revision view_revision_ = 0;
-  std::size_t quorum_ = 0;
-  EtcdChange required_change_;
-  EtcdChange saved_change_;
+  WitnessRecord record_;
+  EtcdChange record_version_;
   Condition request_arrived_;
-  Condition change_saved_;
+  Condition round_ended_;
   TaskScope worker_;
 };
 

@@ -28,6 +28,7 @@ EtcdPositionSampler::EtcdPositionSampler(EventLoop& loop, RollbackGuard& guard,
 
 Task<Result<TransactionResult>> EtcdPositionSampler::Execute(Transaction transaction) {
   const bool is_change = std::ranges::any_of(transaction.puts, IsChange);
+  transaction.reads.push_back({kWitnessesKey});
   if (is_change) {
     transaction.puts.push_back({kLastWriterKey, EncodeValue(writer_id_)});
     transaction.puts.push_back({kWriters.GetKey(writer_id_), EncodeValue(Marker())});
@@ -43,6 +44,8 @@ Task<Result<TransactionResult>> EtcdPositionSampler::Execute(Transaction transac
     result->ranges.pop_back();
     change = {generation, writer.revision, writer.value};
   }
+  SF_CO_ASSIGN_OR_RETURN(auto witnesses, DecodeStored<WitnessRecord>(result->ranges.back()));
+  result->ranges.pop_back();
   if (result->term != term_ || guard_.generation() != generation_) {
     term_ = result->term;
     generation_ = guard_.generation();
@@ -51,8 +54,10 @@ Task<Result<TransactionResult>> EtcdPositionSampler::Execute(Transaction transac
   }
   // Each term gets a position, even if the database has no kLastWriterKey yet.
   SF_CO_RETURN_IF_ERROR(co_await WaitForSample(std::max<Revision>(change.revision, 1)));
-  if (guard_.NoteChange(change))
+  if (guard_.NoteChange(change)) {
+    exchange_.NoteWitnessRecord(std::move(witnesses.value), {generation, witnesses.revision});
     exchange_.Advance({.cluster_id = cluster_id_, .last_change = change});
+  }
   co_return result;
 }
 

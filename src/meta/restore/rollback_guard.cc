@@ -11,6 +11,42 @@
 #include "meta/restore/revision_mapper.h"
 
 namespace stripeflow::meta {
+namespace {
+
+// Whether one of `renewed_ids` would know of an acknowledged change that etcd lacks.
+bool AreRenewalsSufficient(const WitnessRecord& witnesses, std::set<std::uint64_t> renewed_ids,
+                           const std::vector<KeyValue>& servers,
+                           const std::vector<KeyValue>& shards) {
+  std::set<std::uint64_t> stale_ids;
+  bool has_server = false;
+  bool has_silent_lease = false;
+  for (const KeyValue& server : servers) {
+    const Result<ServerRecord> record = DecodeValue<ServerRecord>(server);
+    if (!record.ok()) return false;
+    if (record->is_removed) continue;
+    const std::uint64_t id = kServers.ParseId(server.key);
+    has_server = true;
+    has_silent_lease |= !record->is_expired && !renewed_ids.contains(id);
+    if (record->is_degraded) stale_ids.insert(id);
+  }
+  if (witnesses.members.empty()) return !has_server || (!has_silent_lease && !renewed_ids.empty());
+
+  // An acting owner renews the lease without the disk.
+  for (const KeyValue& shard : shards) {
+    const Result<ShardRecord> record = DecodeValue<ShardRecord>(shard);
+    if (!record.ok()) return false;
+    if (record->state.acting_owner != kNoServer) renewed_ids.erase(kShards.ParseId(shard.key));
+  }
+  const auto is_silent = [&](ServerId id) { return !renewed_ids.contains(id); };
+  const auto lacks_evidence = [&](ServerId id) { return is_silent(id) || stale_ids.contains(id); };
+  // A majority has stale disks only if an operator has accepted their loss.
+  const auto may_hide_change = [&](const WitnessSet& members) {
+    return HoldsForMajority(members, lacks_evidence) && std::ranges::any_of(members, is_silent);
+  };
+  return !may_hide_change(witnesses.members) && !may_hide_change(witnesses.proposed_members);
+}
+
+}  // namespace
 
 Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) {
   if (is_rolled_back()) co_return MakeRollbackError();
@@ -40,7 +76,8 @@ Task<Status> RollbackGuard::Poll() {
                                          kServers.GetRange(),
                                          kShards.GetRange(),
                                          {kFileIdFloorKey},
-                                         {kNextFileIdKey}});
+                                         {kNextFileIdKey},
+                                         {kWitnessesKey}});
   }
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(std::move(read)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
@@ -82,8 +119,9 @@ Task<Status> RollbackGuard::Poll() {
     for (const KeyValue& next_id : result.ranges[7].entries)
       floor_revision = next_id.creation_revision;
     for (const KeyValue& floor : result.ranges[6].entries) floor_revision = floor.revision;
-    CountRenewals(result.ranges[3].entries, result.ranges[4].entries, result.ranges[5].entries,
-                  result.revision, floor_revision);
+    SF_CO_ASSIGN_OR_RETURN(const auto witnesses, DecodeStored<WitnessRecord>(result.ranges.back()));
+    CountRenewals(witnesses.value, result.ranges[3].entries, result.ranges[4].entries,
+                  result.ranges[5].entries, result.revision, floor_revision);
   }
   co_return Status();
 }
@@ -162,6 +200,8 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore(bool keeps_staged_replacem
     const std::int64_t rollback_time_ns =
         keeps_staged_replacements ? stored.value.unix_time_ns : now_ns;
     SF_CO_RETURN_IF_ERROR(co_await WriteGeneration(operation, generation, rollback_time_ns));
+    // The servers that the backup names may have left.
+    operation.Write(kWitnessesKey, WitnessRecord());
     operation.transaction().deletions.push_back(kRestoreReports.GetRange());
     if (!keeps_staged_replacements)
       operation.transaction().deletions.push_back(kStagedReplacements.GetRange());
@@ -179,7 +219,6 @@ void RollbackGuard::NoteResult(const TransactionResult& result) {
 void RollbackGuard::WithdrawConfirmation() {
   is_confirmed_ = is_confirmed_by_majority_ = false;
   start_revision_ = 0;
-  first_renewal_time_.reset();
 }
 
 Status RollbackGuard::MakeRollbackError() const {
@@ -205,10 +244,8 @@ Task<Status> RollbackGuard::StartGeneration(std::uint64_t generation) {
   co_return Status();
 }
 
-// A server with an old or empty disk confirms an old etcd, so a few servers count only after the
-// others have had the time to object. The same holds if the silent servers could be all that have
-// saved the last change.
-void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
+void RollbackGuard::CountRenewals(const WitnessRecord& witnesses,
+                                  const std::vector<KeyValue>& leases,
                                   const std::vector<KeyValue>& servers,
                                   const std::vector<KeyValue>& shards, Revision revision,
                                   Revision floor_revision) {
@@ -217,15 +254,7 @@ void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
   for (const KeyValue& lease : leases) {
     if (lease.revision > start_revision_) renewed_ids.insert(kServerLeases.ParseId(lease.key));
   }
-  const std::size_t silent_count = std::ranges::count_if(servers, [&](const KeyValue& server) {
-    const Result<ServerRecord> record = DecodeValue<ServerRecord>(server);
-    const bool is_down = record.ok() && (record->is_expired || record->is_removed);
-    return !is_down && !renewed_ids.contains(kServers.ParseId(server.key));
-  });
-  if (!renewed_ids.empty() && !first_renewal_time_) first_renewal_time_ = loop_.Now();
-  is_confirmed_ |=
-      (2 * renewed_ids.size() >= leases.size() && silent_count < GetWitnessQuorum(leases.size())) ||
-      (first_renewal_time_ && loop_.Now() - *first_renewal_time_ > lease_duration_);
+  is_confirmed_ |= AreRenewalsSufficient(witnesses, renewed_ids, servers, shards);
 
   std::set<std::uint64_t> disk_server_ids;
   for (const KeyValue& lease : leases) disk_server_ids.insert(kServerLeases.ParseId(lease.key));

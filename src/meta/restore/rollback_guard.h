@@ -3,6 +3,7 @@
 #include <string>
 
 #include "meta/key_value/operation.h"
+#include "meta/restore/witness_set.h"
 
 namespace stripeflow::meta {
 
@@ -24,8 +25,7 @@ class RollbackGuard final : public KeyValueStore {
   static constexpr Duration kPollInterval = 250ms;
 
   // `store` must not merge transactions.
-  RollbackGuard(EventLoop& loop, KeyValueStore& store, Duration lease_duration)
-      : loop_(loop), store_(store), lease_duration_(lease_duration) {}
+  RollbackGuard(EventLoop& loop, KeyValueStore& store) : loop_(loop), store_(store) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
   // Exchanges findings with the other services. Transactions fail until its first success.
@@ -33,7 +33,7 @@ class RollbackGuard final : public KeyValueStore {
 
   bool is_rolled_back() const { return !rollback_description_.empty(); }
   // One service may not have seen the lost changes. So after its start and after each election,
-  // this fails until storage servers have renewed their leases, and thereby passed CheckWitness.
+  // this fails until enough witnesses have renewed their leases, and thereby passed CheckWitness.
   Status CheckConfirmed() const;
   // A few servers can pass CheckConfirmed. This holds once most servers with a disk have renewed.
   bool is_confirmed_by_majority() const { return is_confirmed_by_majority_; }
@@ -57,13 +57,12 @@ class RollbackGuard final : public KeyValueStore {
   void NoteRollback(std::string description);
   Task<Status> StartGeneration(std::uint64_t generation);
   // `floor_revision` is that of the last rise of the floor of the file ids, or of the first id.
-  void CountRenewals(const std::vector<KeyValue>& leases, const std::vector<KeyValue>& servers,
-                     const std::vector<KeyValue>& shards, Revision revision,
-                     Revision floor_revision);
+  void CountRenewals(const WitnessRecord& witnesses, const std::vector<KeyValue>& leases,
+                     const std::vector<KeyValue>& servers, const std::vector<KeyValue>& shards,
+                     Revision revision, Revision floor_revision);
 
   EventLoop& loop_;
   KeyValueStore& store_;
-  const Duration lease_duration_;
   std::uint64_t generation_ = 0;
   std::uint64_t term_ = 0;
   bool has_polled_ = false;
@@ -75,7 +74,6 @@ class RollbackGuard final : public KeyValueStore {
   bool has_unpublished_rollback_ = false;
   // The first revision that Poll saw since the confirmation was withdrawn, or 0.
   Revision start_revision_ = 0;
-  std::optional<TimePoint> first_renewal_time_;
   bool is_confirmed_ = false;
   bool is_confirmed_by_majority_ = false;
 };

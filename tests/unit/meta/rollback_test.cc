@@ -159,13 +159,14 @@ TEST_F(RollbackTest, NewServerProcessesConfirmAnEtcdWhoseOutcomesHaveExpired) {
   EXPECT_TRUE(LookUp("/previous").ok());
 }
 
-TEST_F(RollbackTest, OneOfFourServersConfirmsOnlyAfterALeaseDuration) {
+TEST_F(RollbackTest, OneOfFourServersNeverConfirms) {
+  const HeartbeatRequest heartbeat = heartbeats_[1];
   std::erase_if(heartbeats_, [](const auto& entry) { return entry.first != 0; });
   simulator_.RunFor(100ms);
   RestartServices();
-  const TimePoint start_time = simulator_.Now();
+  EXPECT_EQ(LookUp("/previous").status().code(), ETIMEDOUT);
+  heartbeats_[1] = heartbeat;
   EXPECT_TRUE(LookUp("/previous").ok());
-  EXPECT_GT(simulator_.Now() - start_time, ClusterSettings().GetLeaseDuration());
 }
 
 TEST_F(RollbackTest, EachRestoreOfTheSameBackupMustBeAccepted) {

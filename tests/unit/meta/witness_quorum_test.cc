@@ -1,3 +1,4 @@
+#include "meta/restore/witness_set.h"
 #include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
 
@@ -6,6 +7,14 @@ namespace {
 
 class WitnessQuorumTest : public MetaFixture {
  protected:
+  WitnessQuorumTest() { RestartServices(); }
+
+  void RestartServices() {
+    for (std::size_t index = 0; index < kServiceCount; ++index) {
+      EXPECT_TRUE(StartService(index, {.expects_position_keepers = true}).ok());
+    }
+  }
+
   // Starts one server for each entry, which is the time that its disk needs for a position.
   void StartWitnesses(const std::vector<Duration>& save_times) {
     StartServers(save_times.size());
@@ -26,18 +35,29 @@ class WitnessQuorumTest : public MetaFixture {
     for (EtcdPosition position;;) {
       const ExchangeEtcdPositionRequest request{position, server, saved_changes_[server]};
       const auto reply = co_await meta.Call(request, GetDeadline());
+      if (!reply.ok()) continue;
       position = reply->position;
       if (!reply->requires_save) continue;
       saved_database_ = database_;
       co_await SleepFor(meta.loop(), save_time);
-      saved_changes_[server] = position.last_change;
+      if (heartbeats_.contains(server)) saved_changes_[server] = position.last_change;
     }
+  }
+
+  int CreateDirectory() {
+    const CreateRequest request{.path = {.path = "/new"}, .type = FileType::kDirectory};
+    return RunTask(creator_->meta.Call(request, GetDeadline())).status().code();
+  }
+
+  // Stops the servers below `end_id`, and waits until their leases have expired.
+  void StopServers(ServerId end_id) {
+    std::erase_if(heartbeats_, [&](const auto& entry) { return entry.first < end_id; });
+    simulator_.RunFor(kLeaseExpiryTime);
   }
 
   Duration MeasureCreate() {
     const TimePoint start_time = simulator_.Now();
-    const CreateRequest request{.path = {.path = "/new"}, .type = FileType::kDirectory};
-    EXPECT_TRUE(RunTask(creator_->meta.Call(request, GetDeadline())).ok());
+    EXPECT_EQ(CreateDirectory(), 0);
     return simulator_.Now() - start_time;
   }
 
@@ -61,14 +81,45 @@ TEST_F(WitnessQuorumTest, AChangeWaitsForAMajorityButNotForTheSlowestDisk) {
   EXPECT_EQ(CountWitnessesOfCreate(), 3);
 }
 
-TEST_F(WitnessQuorumTest, AChangeWaitsForOneDiskIfAllAreSlow) {
-  StartWitnesses({60min, 5s, 60min});
-  EXPECT_LT(MeasureCreate(), 7s);
-  EXPECT_EQ(CountWitnessesOfCreate(), 1);
+TEST_F(WitnessQuorumTest, AChangeWaitsForAMajorityOfSlowDisks) {
+  StartWitnesses({60min, 5s, 12s});
+  EXPECT_EQ(CreateDirectory(), 0);
+  EXPECT_EQ(CountWitnessesOfCreate(), 2);
+}
+
+TEST_F(WitnessQuorumTest, AChangeIsNotAcknowledgedByAMinority) {
+  StartWitnesses({60min, 10ms, 60min});
+  EXPECT_EQ(CreateDirectory(), ETIMEDOUT);
+}
+
+TEST_F(WitnessQuorumTest, WithoutALiveMajorityOnlyReadsAreServed) {
+  StartWitnesses({10ms, 10ms});
+  const auto heartbeats = heartbeats_;
+  StopServers(1);
+  RestartServices();
+  EXPECT_EQ(CreateDirectory(), ETIMEDOUT);
+  EXPECT_EQ(LookUp("/new").status().code(), ENOENT);
+  heartbeats_ = heartbeats;
+  EXPECT_EQ(CreateDirectory(), 0);
+}
+
+TEST_F(WitnessQuorumTest, WitnessesThatFailInTurnAreReplaced) {
+  StartWitnesses(std::vector<Duration>(10, 10ms));
+  for (const ServerId end_id : {3, 6, 7, 8}) StopServers(end_id);
+  database_.ElectLeader();
+  EXPECT_EQ(CreateDirectory(), 0);
+  EXPECT_EQ(CountWitnessesOfCreate(), 2);
+}
+
+TEST_F(WitnessQuorumTest, OneOfTwoWitnessesCanBeRemoved) {
+  StartWitnesses({10ms, 10ms});
+  ASSERT_EQ(GetCode(SetDrainingRequest{.server = 0}), 0);
+  ASSERT_EQ(GetCode(RemoveServerRequest{0}), 0);
+  StopServers(1);
+  EXPECT_EQ(CreateDirectory(), 0);
 }
 
 TEST_F(WitnessQuorumTest, AChangeWaitsForLiveServersThatHaveNotConnectedYet) {
-  ASSERT_TRUE(StartService(0, {.expects_position_keepers = true}).ok());
   StartServers(3);
   simulator_.ScheduleAfter(500ms, [this] { ConnectWitnesses({10ms, 20ms, 30ms}); });
   EXPECT_LT(MeasureCreate(), 1s);
@@ -103,14 +154,54 @@ TEST_F(WitnessQuorumTest, TheLossOfEntriesPastTheSavedPositionIsNoRollback) {
 }
 
 // The silent servers could be the four that have saved the last change.
-TEST_F(WitnessQuorumTest, SixOfTenServersConfirmOnlyAfterALeaseDuration) {
-  StartServers(10);
-  std::erase_if(heartbeats_, [](const auto& entry) { return entry.first < 4; });
-  simulator_.RunFor(100ms);
+TEST_F(WitnessQuorumTest, ExpiredWitnessesCountAsSilent) {
+  StartWitnesses(std::vector<Duration>(10, 10ms));
+  const HeartbeatRequest heartbeat = heartbeats_[0];
+  StopServers(4);
   database_.ElectLeader();
-  const TimePoint start_time = simulator_.Now();
+  EXPECT_EQ(LookUp("/").status().code(), ETIMEDOUT);
+  heartbeats_[0] = heartbeat;
   EXPECT_TRUE(LookUp("/").ok());
-  EXPECT_GT(simulator_.Now() - start_time, ClusterSettings().GetLeaseDuration());
+}
+
+TEST_F(WitnessQuorumTest, AnEmptyDiskDoesNotConfirmBesideASilentWitness) {
+  StartWitnesses({10ms, 10ms, 10ms});
+  const HeartbeatRequest heartbeat = heartbeats_[0];
+  StopServers(2);
+  RestartServices();
+  RegisterRequest replacement = MakeRegistration(1);
+  replacement.disk_id = 999;
+  replacement.accepts_data_loss = true;
+  heartbeats_[1] = {1, test::GetValue(Register(replacement)).incarnation};
+  EXPECT_EQ(LookUp("/").status().code(), ETIMEDOUT);
+  heartbeats_[0] = heartbeat;
+  EXPECT_TRUE(LookUp("/").ok());
+}
+
+TEST(WitnessSetTest, NoFailureDomainDecidesAlone) {
+  const std::vector<std::vector<std::size_t>> topologies = {
+      {1, 1},    {8, 8},       {8, 1},
+      {1, 1, 1}, {8, 8, 8},    {8, 1, 1},
+      {1, 8, 8}, {8, 2, 1, 1}, std::vector<std::size_t>(64, 8)};
+  for (const std::vector<std::size_t>& server_counts : topologies) {
+    SCOPED_TRACE(testing::PrintToString(server_counts));
+    ClusterView view;
+    for (const std::size_t server_count : server_counts) {
+      const auto domain = static_cast<DomainId>(view.servers.size());
+      for (ServerId id = domain; id < domain + server_count; ++id) {
+        view.servers.push_back({.id = id, .is_live = true, .domain_id = domain});
+      }
+    }
+    const WitnessSet members = SelectWitnesses(view);
+    EXPECT_THAT(members.size(), testing::AllOf(testing::Ge(2), testing::Le(kMaxWitnessCount)));
+    for (const ServerId member : members) {
+      const auto is_lost = [&](ServerId id) {
+        return view.GetDomain(id) == view.GetDomain(member);
+      };
+      EXPECT_FALSE(HoldsForMajority(members, is_lost));
+      EXPECT_EQ(HoldsForMajority(members, std::not_fn(is_lost)), server_counts.size() >= 3);
+    }
+  }
 }
 
 }  // namespace

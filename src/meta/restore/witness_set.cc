@@ -1,0 +1,74 @@
+#include "meta/restore/witness_set.h"
+
+#include <map>
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr std::size_t kMinDomainCount = 3;
+
+using Servers = std::vector<const ServerInfo*>;
+
+// Live disks come first, and then those that are most likely to return.
+auto GetSortKey(const ServerInfo* server) {
+  return std::tuple(!server->HasLiveDisk(), server->shard.is_rebuilt, server->IsActing(),
+                    server->expired_revision != 0, -server->expired_revision, server->is_draining,
+                    server->id);
+}
+
+// Keeps the order of `servers`, within each domain and among the domains' first servers.
+std::vector<Servers> GroupByDomain(const Servers& servers) {
+  std::vector<Servers> domains;
+  std::map<DomainId, std::size_t> indexes;
+  for (const ServerInfo* server : servers) {
+    const auto [entry, is_new] = indexes.try_emplace(server->GetDomain(), domains.size());
+    if (is_new) domains.emplace_back();
+    domains[entry->second].push_back(server);
+  }
+  return domains;
+}
+
+std::vector<Servers> ListCandidatesByDomain(const ClusterView& view) {
+  Servers servers;
+  for (const ServerInfo& server : view.servers) {
+    if (!server.shard.is_evacuating || !server.IsActing()) servers.push_back(&server);
+  }
+  if (servers.empty()) return {};
+  std::ranges::sort(servers, {}, GetSortKey);
+  // One of two domains is no majority, so the other must leave the set before its removal.
+  Servers remaining = servers;
+  std::erase_if(remaining, [](const ServerInfo* server) { return server->is_draining; });
+  if (remaining.empty()) remaining = {servers.front()};
+  std::vector<Servers> domains = GroupByDomain(remaining);
+  if (domains.size() > 1) domains = GroupByDomain(servers);
+
+  while (domains.size() > kMinDomainCount && !domains.back().front()->HasLiveDisk()) {
+    domains.pop_back();
+  }
+  for (Servers& domain : domains) {
+    while (domain.front()->HasLiveDisk() && !domain.back()->HasLiveDisk()) domain.pop_back();
+  }
+  return domains;
+}
+
+}  // namespace
+
+WitnessSet SelectWitnesses(const ClusterView& view) {
+  const std::vector<Servers> domains = ListCandidatesByDomain(view);
+  WitnessSet members;
+  std::size_t valid_count = 0;
+  // Each round takes one server from each domain, so no domain has more than `round` members.
+  for (std::size_t round = 1; round <= kMaxWitnessCount; ++round) {
+    const std::size_t min_count = domains.size() >= kMinDomainCount ? 2 * round + 1 : 2 * round;
+    for (const Servers& domain : domains) {
+      if (domain.size() < round || members.size() == kMaxWitnessCount) continue;
+      members.push_back(domain[round - 1]->id);
+      if (domains.size() == 1 || members.size() >= min_count) valid_count = members.size();
+    }
+  }
+  members.resize(valid_count);
+  std::ranges::sort(members);
+  return members;
+}
+
+}  // namespace stripeflow::meta
