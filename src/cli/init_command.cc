@@ -70,6 +70,7 @@ class InitCommand final : public Command {
     }
     SF_RETURN_IF_ERROR(WriteServerConfigs(directory));
     SF_RETURN_IF_ERROR(CreateSecrets(directory, addresses));
+    SF_RETURN_IF_ERROR(PermitCreation(directory, server_hosts_.size()));
     SF_RETURN_IF_ERROR(WriteAddresses(directory, addresses));
     PrintProcesses(directory);
     return {};

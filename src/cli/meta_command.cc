@@ -3,7 +3,9 @@
 #include "cli/command.h"
 #include "cli/monitoring_options.h"
 #include "cli/signals.h"
+#include "cluster/creation_permit.h"
 #include "etcd/etcd_store.h"
+#include "meta/cluster_settings.h"
 #include "meta/meta_service.h"
 #include "net/tcp_network.h"
 
@@ -18,7 +20,7 @@ Status AssignMilliseconds(const OptionSet& options, std::string_view name, Durat
   return {};
 }
 
-class MetaCommand final : public Command {
+class MetaCommand : public Command {
  public:
   void DefineOptions(OptionSet& options) override {
     options.AddString("listen", listen_address_, "Address to listen on")
@@ -48,6 +50,8 @@ class MetaCommand final : public Command {
   Status Run(const OptionSet& options) override {
     monitoring_.SetLogFormat();
     SF_ASSIGN_OR_RETURN(MetaServiceOptions service_options, MakeServiceOptions(options));
+    service_options.authorize_creation =
+        std::bind_front(ConsumeCreationPermit, certificate_directory_);
     SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
     SF_ASSIGN_OR_RETURN(const auto signals,
                         TerminationHandler::Create(*loop, [&] { loop->Stop(); }));
@@ -64,13 +68,15 @@ class MetaCommand final : public Command {
                   [&](Result<std::unique_ptr<MetaService>> result) {
                     service = std::move(result);
                     if (!service.ok()) return loop->Stop();
+                    // A permit that cannot be removed cannot be consumed either.
+                    std::ignore = RemoveCreationPermit(certificate_directory_);
                     spdlog::info("metadata service listening on {}", (*service)->GetAddress());
                   });
     loop->Run();
     return service.status();
   }
 
- private:
+ protected:
   Result<MetaServiceOptions> MakeServiceOptions(const OptionSet& options) const {
     MetaServiceOptions result{.listen_address = listen_address_,
                               .has_failover = has_failover_,
@@ -87,9 +93,11 @@ class MetaCommand final : public Command {
     return result;
   }
 
-  std::string listen_address_;
   std::vector<std::string> etcd_addresses_;
   std::string certificate_directory_;
+
+ private:
+  std::string listen_address_;
   std::string key_file_;
   MonitoringOptions monitoring_;
   ClusterSettings settings_;
@@ -98,6 +106,36 @@ class MetaCommand final : public Command {
   bool has_failover_ = true;
   Duration rebuild_delay_ = kDefaultRebuildDelay;
 };
+
+// It has the service's options, so that it reads the same file.
+class CreateClusterCommand final : public MetaCommand {
+ public:
+  Status Run(const OptionSet& options) override {
+    SF_ASSIGN_OR_RETURN(const MetaServiceOptions service_options, MakeServiceOptions(options));
+    SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
+    SF_ASSIGN_OR_RETURN(const auto store,
+                        CreateEtcdStore(*loop, etcd_addresses_, certificate_directory_));
+    meta::OperationRunner runner(*loop, *store);
+    const auto load_settings = [&](bool may_create) {
+      return loop->RunTask(runner.Run<ClusterSettings>([&](meta::Operation& operation) {
+        return meta::LoadOrCreateSettings(operation, *loop, service_options, may_create);
+      }));
+    };
+    Status status = load_settings(/*may_create=*/false).status();
+    if (status.ok()) return {EEXIST, "etcd already holds a cluster"};
+    if (status.code() != ENOMEDIUM) return status;
+    return load_settings(/*may_create=*/true).status();
+  }
+};
+
+const CommandRegistration<CreateClusterCommand> kCreateClusterRegistration(
+    {.name = "meta create-cluster",
+     .summary = "Create a new, empty cluster in an empty etcd",
+     .details = "After \"cluster init\" or \"cluster up\", the first start does this by itself. "
+                "Use it for a configuration that was written otherwise, or that the service cannot "
+                "write. Servers with the data of an earlier cluster refuse to join.",
+     .examples = {"stripeflow meta create-cluster --config /etc/stripeflow/meta-0.toml"},
+     .has_config_file = true});
 
 const CommandRegistration<MetaCommand> kRegistration(
     {.name = "meta",

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "cluster/creation_permit.h"
 #include "config/toml_file.h"
 #include "etcd/certificates.h"
 #include "meta/cluster_settings.h"
@@ -135,6 +136,10 @@ Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses&
   }
   const Status status = CreateCertificates(directory.GetPath(kCertificateDirectoryName), hosts);
   return status.code() == EEXIST ? Status() : status;
+}
+
+Status PermitCreation(const ClusterDirectory& directory, std::size_t server_count) {
+  return WriteCreationPermit(directory.GetPath(kCertificateDirectoryName), server_count);
 }
 
 Status UpdateConfig(const ClusterDirectory& directory, ProcessName name,

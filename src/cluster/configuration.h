@@ -41,6 +41,9 @@ struct MetadataAddresses {
 
 // Creates the cluster key and etcd's certificates, unless they exist.
 Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses& addresses);
+// Lets a metadata service create the cluster once, when `server_count` storage servers have
+// started.
+Status PermitCreation(const ClusterDirectory& directory, std::size_t server_count);
 
 Status UpdateConfig(const ClusterDirectory& directory, ProcessName name,
                     const ConfigValues& values);

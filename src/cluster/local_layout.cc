@@ -180,6 +180,7 @@ Status CreateLocalLayout(const ClusterDirectory& directory, LocalLayout layout,
   SF_RETURN_IF_ERROR(AddServers(directory, layout, 0, server_count));
   SF_RETURN_IF_ERROR(AssignDomains(directory, layout.domain_count));
   SF_RETURN_IF_ERROR(CreateSecrets(directory, addresses));
+  SF_RETURN_IF_ERROR(PermitCreation(directory, /*server_count=*/0));
   for (std::uint32_t index = 0; index < addresses.etcd.size(); ++index) {
     const ProcessName name{Role::kEtcd, index};
     SF_RETURN_IF_ERROR(UpdateConfig(directory, name, {{"data_directory", name.ToString()}}));

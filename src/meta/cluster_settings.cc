@@ -56,12 +56,14 @@ Status ValidateSettings(const ClusterSettings& settings) {
 }
 
 Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLoop& loop,
-                                                   const MetaServiceOptions& options) {
+                                                   const MetaServiceOptions& options,
+                                                   bool may_create) {
   const KeyRange format_range{kFormatKey};
   SF_CO_ASSIGN_OR_RETURN(const auto format, co_await ReadRange(operation.store(), format_range));
   if (format.entries.empty()) {
     const ClusterSettings initial = ApplyOptions({}, options);
     SF_CO_RETURN_IF_ERROR(ValidateSettings(initial));
+    if (!may_create) co_return Status(ENOMEDIUM, "etcd holds no cluster");
     co_return CreateCluster(operation, loop, initial);
   }
   const std::string& version = format.entries[0].value;

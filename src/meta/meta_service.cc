@@ -452,15 +452,40 @@ class RunningService final : public MetaService {
   std::unique_ptr<Service> service_;
 };
 
+Status AuthorizeCreation(const EtcdPositionExchange& exchange, const MetaServiceOptions& options) {
+  const Status status = exchange.KnowsCluster()
+                            ? Status(EEXIST, "a storage server has the data of one")
+                            : options.authorize_creation(exchange.GetServerCount());
+  if (status.ok()) return {};
+  return MakeError(kMetaUnavailableError,
+                   "etcd holds no cluster, and {}. Mount etcd's disks or restore its backup; for a "
+                   "new cluster, start all servers or run \"stripeflow meta create-cluster\"",
+                   status.message());
+}
+
 Task<Result<ClusterSettings>> WaitForSettings(EventLoop& loop, KeyValueStore& store,
+                                              Service& service,
+                                              const EtcdPositionExchange& exchange,
                                               const MetaServiceOptions& options) {
   OperationRunner runner(loop, store);
+  bool may_create = !options.authorize_creation;
+  std::string last_message;
   while (true) {
-    auto load = runner.Run<ClusterSettings>(
-        [&](Operation& operation) { return LoadOrCreateSettings(operation, loop, options); });
+    auto load = runner.Run<ClusterSettings>([&](Operation& operation) {
+      return LoadOrCreateSettings(operation, loop, options, may_create);
+    });
     Result<ClusterSettings> settings = co_await load;
-    if (settings.status().code() != kMetaUnavailableError) co_return settings;
-    spdlog::warn("waiting to start: {}", settings.status().message());
+    Status status = settings.status();
+    if (status.code() == ENOMEDIUM) {
+      status = AuthorizeCreation(exchange, options);
+      may_create = status.ok();
+      if (may_create) continue;
+    }
+    service.SetUnhandledCallError(status);
+    if (status.code() != kMetaUnavailableError) co_return settings;
+    if (std::exchange(last_message, status.message()) != status.message()) {
+      spdlog::warn("waiting to start: {}", status.message());
+    }
     co_await SleepFor(loop, kStartupRetryDelay);
   }
 }
@@ -476,12 +501,13 @@ Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, 
   const ServiceOptions service_options{.listen_address = options.listen_address,
                                        .cluster_key = options.cluster_key};
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));
-  // etcd may be waiting for this call. Any other closes its connection until etcd has answered.
+  // etcd may be waiting for this call. Any other fails until etcd has answered.
   service->HandleCalls<ExchangeEtcdPositionRequest>(
       [&exchange = *exchange](CallContext& context, ExchangeEtcdPositionRequest request) {
         return exchange.Exchange(context.session, request);
       });
-  SF_CO_ASSIGN_OR_RETURN(const auto settings, co_await meta::WaitForSettings(loop, store, options));
+  SF_CO_ASSIGN_OR_RETURN(const auto settings,
+                         co_await meta::WaitForSettings(loop, store, *service, *exchange, options));
   auto running = std::make_unique<meta::RunningService>(loop, network, store, settings, options,
                                                         std::move(exchange), std::move(service));
   co_await running->Start();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -32,6 +33,9 @@ struct MetaServiceOptions {
   bool expects_position_keepers = false;
   // The event log is compacted when more events than this are older than a lease duration.
   std::uint32_t max_event_count = 16384;
+  // If set, an empty store becomes a new cluster only after a success of this, and only if no
+  // storage server knows an earlier cluster.
+  std::function<Status(std::size_t empty_server_count)> authorize_creation;
 };
 
 // A metadata service. All state is in the store, so any number of them can run at once and any of

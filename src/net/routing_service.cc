@@ -20,6 +20,9 @@ void RoutingService::AddRoute(MessageType type, Route route) {
 void RoutingService::Dispatch(const Pointer& session, const Frame& frame) {
   const auto entry = routes_.find(frame.type);
   if (entry == routes_.end()) {
+    if (!unhandled_call_error_.ok() && frame.payload_size == 0) {
+      return session->SendError(frame.stream_id, unhandled_call_error_);
+    }
     return session->Close(MakeError(EPROTO, "unknown message type={}", frame.type));
   }
   const Route& route = entry->second;

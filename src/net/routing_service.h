@@ -20,6 +20,7 @@ class RoutingService : public Service {
     on_close_ = std::move(handler);
   }
   void SetReplyCheck(Function<Status()> check) override { check_reply_ = std::move(check); }
+  void SetUnhandledCallError(Status error) override { unhandled_call_error_ = std::move(error); }
   void HandleFrames(MessageType type, FrameHandler on_frame, bool accepts_payload) override {
     AddRoute(type, {std::move(on_frame), accepts_payload, nullptr});
   }
@@ -48,6 +49,7 @@ class RoutingService : public Service {
   std::unordered_map<MessageType, Route> routes_;
   Function<void(const SessionPtr&, const Status&)> on_close_;
   Function<Status()> check_reply_;
+  Status unhandled_call_error_;
   std::size_t total_request_size_ = 0;
   TaskScope calls_;
   LifetimeGuard lifetime_;

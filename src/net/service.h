@@ -109,6 +109,8 @@ class Service {
   virtual void SetCloseHandler(Function<void(const SessionPtr&, const Status&)> handler) = 0;
   // Runs after a call's handler and before its reply is sent. An error replaces the reply.
   virtual void SetReplyCheck(Function<Status()> check) = 0;
+  // Unless `error` is OK, it answers the frames of unknown types, whose sessions then stay open.
+  virtual void SetUnhandledCallError(Status error) = 0;
 
   // With `accepts_payload`, the frames may have a payload for a buffer of Session::PostBuffer.
   virtual void HandleFrames(MessageType type, FrameHandler on_frame,

@@ -23,14 +23,13 @@ class SingleEtcdMemberTest : public EtcdFixture, public testing::WithParamInterf
     std::filesystem::rename(copy_path, data_directory);
   }
 
-  // Looks the directory up until a service answers or reports a rollback.
-  Status WaitForLookup() {
+  // Looks the directory up until a service answers or names `reason` for its wait.
+  Status WaitForLookup(const std::string& reason = "rolled back") {
     const auto meta = ConnectToMeta();
     Status status;
     EXPECT_TRUE(WaitUntil([&] {
       status = loop_->RunTask(meta->Call(LookupRequest{create_.path}, loop_->Now() + 1s)).status();
-      return status.code() != ETIMEDOUT ||
-             status.message().find("rolled back") != std::string::npos;
+      return status.code() != ETIMEDOUT || status.message().find(reason) != std::string::npos;
     }));
     return status;
   }
@@ -60,6 +59,30 @@ TEST_F(SingleEtcdMemberTest, AChangeIsRefusedWhileItsWitnessesAreDown) {
   EXPECT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/later"})));
 }
 
+TEST_F(SingleEtcdMemberTest, EmptyDisksDoNotBecomeANewCluster) {
+  const Arguments create_cluster = {"meta", "create-cluster", "--config",
+                                    cluster_.directory().GetConfigPath(Meta(0))};
+  EXPECT_TRUE(FailsWith(cluster_.Run(create_cluster), "already holds a cluster"));
+  cluster_.Down();
+  for (const ProcessName name : {Etcd(0), Server(0), Server(1)}) cluster_.WipeDisk(name);
+  for (const ProcessName name : {Etcd(0), Meta(0), Server(0), Server(1)}) cluster_.Start(name);
+  EXPECT_EQ(WaitForLookup("has no permit").code(), ETIMEDOUT);
+  ASSERT_TRUE(IsOk(cluster_.Run(create_cluster)));
+  EXPECT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+}
+
+// The permit stands for one that was copied again to a replaced host.
+TEST_F(SingleEtcdMemberTest, APermitNeedsEmptyDisksOnAllServers) {
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  cluster_.Down();
+  ASSERT_TRUE(IsOk(PermitCreation(cluster_.directory(), /*server_count=*/2)));
+  for (const ProcessName name : {Etcd(0), Server(0)}) cluster_.WipeDisk(name);
+  for (const ProcessName name : {Etcd(0), Meta(0), Server(0)}) cluster_.Start(name);
+  EXPECT_EQ(WaitForLookup("only 1 of its 2 storage servers").code(), ETIMEDOUT);
+  cluster_.Start(Server(1));
+  EXPECT_EQ(WaitForLookup("a storage server has the data of one").code(), ETIMEDOUT);
+}
+
 TEST_F(SingleEtcdMemberTest, AnEmptyDiskIsNeitherServedNorBackedUp) {
   const std::string data_directory = cluster_.GetDataDirectory(Etcd(0));
   const std::string unmounted_path = cluster_.GetScratchPath("unmounted");
@@ -67,20 +90,13 @@ TEST_F(SingleEtcdMemberTest, AnEmptyDiskIsNeitherServedNorBackedUp) {
   cluster_.Down();
   std::filesystem::rename(data_directory, unmounted_path);
   for (const ProcessName name : {Etcd(0), Meta(0), Server(0), Server(1)}) cluster_.Start(name);
-  const auto meta = ConnectToMeta();
-  Status status;
-  ASSERT_TRUE(WaitUntil([&] {
-    status = loop_->RunTask(meta->Call(LookupRequest{create_.path}, loop_->Now() + 1s)).status();
-    return status.code() != ETIMEDOUT ||
-           status.message().find("no storage server") != std::string::npos;
-  }));
-  EXPECT_EQ(status.code(), ETIMEDOUT);
+  EXPECT_EQ(WaitForLookup("holds no cluster").code(), ETIMEDOUT);
   EXPECT_TRUE(FailsWith(
       cluster_.Run({"etcd", "backup", "--config", cluster_.directory().GetConfigPath(Etcd(0))}),
       "no storage server"));
   const nlohmann::json report = cluster_.GetStatus();
   EXPECT_EQ(report["is_protected"], false);
-  EXPECT_THAT(report["problems"].dump(), testing::HasSubstr("no storage server"));
+  EXPECT_THAT(report["error"].dump(), testing::HasSubstr("holds no cluster"));
 
   cluster_.Down();
   cluster_.WipeDisk(Etcd(0));

@@ -28,6 +28,10 @@ class EtcdPositionExchange {
   void Advance(const EtcdPosition& position);
   Task<Result<ExchangeEtcdPositionReply>> Exchange(SessionPtr session,
                                                    ExchangeEtcdPositionRequest request);
+  // Before SetClusterId, these tell what the storage servers have reported.
+  bool KnowsCluster() const { return position_.cluster_id != 0; }
+  std::size_t GetServerCount() const { return witnesses_.size(); }
+
   // Only the servers that have a live disk in `view` count as witnesses.
   void NoteView(const ClusterView& view);
   // Must precede the Advance to a change that follows `version`, the write of `record`.
