@@ -25,8 +25,6 @@ constexpr Duration kMessageInterval = 5s;
 constexpr Duration kCallTimeout = 3s;
 // In this time, every running server's position arrives through some metadata service.
 constexpr Duration kAnnouncementTime = 3s;
-// Servers with empty disks know no position, so the others get longer to start.
-constexpr Duration kEmptyAnnouncementTime = 15s;
 // A member does not answer between its check and the start of etcd.
 constexpr Duration kMinAbsenceTime = 3s;
 // In this time, running members elect a leader if they can, and ask for votes otherwise.
@@ -243,6 +241,7 @@ class StartupCheck {
           loop_->RunTask(ReadLocalRollbackRecord(*client_, peer.index, kCallTimeout));
       if (record.ok()) SF_RETURN_IF_ERROR(CheckNotDiverged(*record));
     }
+    for (const Peer& peer : survey.peers) SF_RETURN_IF_ERROR(CheckPeerIsNotRolledBack(peer));
     return plan;
   }
 
@@ -283,19 +282,43 @@ class StartupCheck {
     return MakeError(EAGAIN, "{}; {}", absence.message(), status.message());
   }
 
+  Result<EtcdPosition> GetAnnouncedPosition() const {
+    const std::optional<StartupListener::Announcement> announcement = listener_->GetAnnouncement();
+    if (!announcement || announcement->position.cluster_id == 0 ||
+        announcement->age < kAnnouncementTime) {
+      return MakeError(EAGAIN,
+                       "no storage server or metadata service has reported etcd's position");
+    }
+    return announcement->position;
+  }
+
+  // A peer that has not served since its start answers no read of its RollbackRecord. This member
+  // waits instead of exiting, because terms and indexes recur in a rolled-back log.
+  Status CheckPeerIsNotRolledBack(const Peer& peer) const {
+    const std::optional<RaftPosition> peer_end = FindLogEnd(peer);
+    if (!peer_end || *peer_end <= data_.log_end) return {};
+    if (running_count_ >= majority_count_) {
+      SF_RETURN_IF_ERROR(GetAnnouncedPosition().status().WithContext("the other members to serve"));
+    }
+    const std::optional<StartupListener::Announcement> announcement = listener_->GetAnnouncement();
+    const RaftPosition entry =
+        announcement ? announcement->position.rolled_back_entry : RaftPosition();
+    if (entry == RaftPosition() || *peer_end < entry) return {};
+    if (data_.log_end >= entry && data_.log_end.term == peer_end->term) return {};
+    return MakeError(
+        EAGAIN,
+        "an operator: the member at {} was rolled back with others, so data_directory={} may hold "
+        "changes that they lack; see \"Rolled-back etcd\" in operations.md",
+        member_.peer_addresses[peer.index], member_.data_directory);
+  }
+
   Status CheckReachesCommittedPosition(RaftPosition log_end) const {
     if (data_.state != MemberDataState::kOriginal) {
       return MakeError(EAGAIN, "the files in data_directory={} were copied or restored",
                        member_.data_directory);
     }
-    const std::optional<StartupListener::Announcement> announcement = listener_->GetAnnouncement();
-    if (!announcement ||
-        announcement->age <
-            (announcement->position.cluster_id != 0 ? kAnnouncementTime : kEmptyAnnouncementTime)) {
-      return MakeError(EAGAIN,
-                       "no storage server or metadata service has reported etcd's position");
-    }
-    const RaftPosition& committed = announcement->position.entry;
+    SF_ASSIGN_OR_RETURN(const EtcdPosition position, GetAnnouncedPosition());
+    const RaftPosition& committed = position.entry;
     if (log_end >= committed) return {};
     return MakeError(EAGAIN,
                      "the longest log ends at term={} index={}, but term={} index={} was committed",

@@ -18,6 +18,7 @@ namespace stripeflow {
 // - Its log, or that of a running member, reaches the position that the metadata services and the
 //   storage servers have seen committed. Files that are known to be copies do not start this way.
 // In the last two cases, a member that relies on the log of another first receives that log.
+// It waits instead if the services have found that log to be rolled back.
 //
 // Returns the configuration with which to start etcd.
 Result<EtcdMember> WaitUntilMemberMayVote(const EtcdMember& member);

@@ -81,9 +81,8 @@ void StartupListener::HandleAnnouncement(const std::string& body) {
   if (!announced_position_ || (announced_position_->cluster_id == 0 && position->cluster_id != 0)) {
     first_announcement_time_ = std::chrono::steady_clock::now();
   }
-  if (!announced_position_ || position->IsAfter(*announced_position_)) {
-    announced_position_ = *position;
-  }
+  if (!announced_position_) announced_position_ = *position;
+  announced_position_->Merge(*position);
 }
 
 }  // namespace stripeflow

@@ -79,7 +79,7 @@ class RunningService final : public MetaService {
         database_(store),
         ordered_store_(database_),
         measured_store_(loop, ordered_store_),
-        guard_(loop, measured_store_),
+        guard_(loop, measured_store_, *exchange_),
         sampler_(loop, guard_, database_, *exchange_, settings.cluster_id),
         leased_store_(loop, sampler_),
         batching_store_(loop, leased_store_),

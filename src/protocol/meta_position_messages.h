@@ -41,7 +41,9 @@ struct EtcdPosition {
   Revision revision = 0;
   RaftPosition entry;
   EtcdChange last_change;
-  SF_FIELDS(cluster_id, generation, revision, entry, last_change)
+  // The last known entry of a log that was found to be rolled back since `last_change`, or zero.
+  RaftPosition rolled_back_entry;
+  SF_FIELDS(cluster_id, generation, revision, entry, last_change, rolled_back_entry)
   bool operator==(const EtcdPosition&) const = default;
 
   bool IsAfter(const EtcdPosition& other) const {
@@ -54,7 +56,9 @@ struct EtcdPosition {
     const EtcdPosition previous = *this;
     if (other.IsAfter(previous)) *this = other;
     if (previous.cluster_id == other.cluster_id) {
-      last_change = std::max(previous.last_change, other.last_change);
+      std::tie(last_change, rolled_back_entry) =
+          std::max(std::pair(previous.last_change, previous.rolled_back_entry),
+                   std::pair(other.last_change, other.rolled_back_entry));
     }
     return other.IsAfter(previous);
   }

@@ -125,6 +125,20 @@ class EtcdMemberTest : public EtcdFixture {
     return GetValue(ReadTextFile(path + "comm")) == "etcd\n" ||
            !GetValue(ReadTextFile(path + "children")).empty();
   }
+  // Member 1 is rolled back, and only member 0 has /new.
+  void ExpectMember0ToWaitBesideMember1() {
+    auto old_member = StartWithoutCheck(1);
+    cluster_.Start(Etcd(0));
+    ASSERT_TRUE(WaitUntil([&] {
+      return cluster_.ReadLog(Etcd(0)).find("may hold changes") != std::string::npos ||
+             HasStartedEtcd(Etcd(0));
+    }));
+    ASSERT_FALSE(HasStartedEtcd(Etcd(0)));
+    old_member.reset();
+    cluster_.Kill(Etcd(0));
+    cluster_.Start(Etcd(0), {"--force-new-cluster"});
+    EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+  }
   CommandResult AddMember(std::uint32_t index) const {
     const CertificatePaths paths(GetCertificateDirectory());
     return RunCommand({"etcdctl", "--endpoints", addresses_.etcd[0], "--cacert", paths.authority,
@@ -350,14 +364,22 @@ TEST_F(EtcdMemberTest, TheCurrentMemberIsKeptIfTheOldOnesHaveLostTheirMajority) 
   EXPECT_TRUE(WaitUntil([&] { return !cluster_.FindPid(Etcd(0)); }));
 }
 
-// A known issue: a member that has not served since its start answers no read.
+// A member that has not served since its start answers no read.
 TEST_F(EtcdMemberTest, TheCurrentMemberIsKeptBesideARestartedOldOne) {
   RollBackMembers1And2();
-  const auto old_member = StartWithoutCheck(1);
-  cluster_.Start(Etcd(0));
-  ASSERT_TRUE(WaitUntil([&] { return !cluster_.FindPid(Etcd(0)) || HasStartedEtcd(Etcd(0)); }));
-  ExpectKnownFailure(cluster_.ReadLog(Etcd(0)).find("may hold changes") == std::string::npos,
-                     /*failure=*/true, /*success=*/false);
+  ExpectMember0ToWaitBesideMember1();
+}
+
+TEST_F(EtcdMemberTest, TheCurrentMemberIsKeptBesideAnOldOneAfterAPowerLoss) {
+  auto old_members = RollBackMembers1And2();
+  // The file has eight numbers and a checksum without the rolled-back entry.
+  ASSERT_TRUE(WaitUntil([&] {
+    std::ifstream file(cluster_.GetDataDirectory(Server(0)) + "/etcd_position");
+    return std::distance(std::istream_iterator<std::string>(file), {}) == 11;
+  }));
+  old_members = {};
+  CutPower();
+  ExpectMember0ToWaitBesideMember1();
 }
 
 class RestoredMemberTest : public EtcdMemberTest {

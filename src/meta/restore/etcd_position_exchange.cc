@@ -33,6 +33,13 @@ void EtcdPositionExchange::Advance(const EtcdPosition& position) {
   database_.AnnouncePosition(position_);
 }
 
+Task<Status> EtcdPositionExchange::AnnounceRollback() {
+  SF_CO_ASSIGN_OR_RETURN(const DatabaseStatus status, co_await database_.GetStatus());
+  position_.rolled_back_entry = std::max(position_.rolled_back_entry, status.entry);
+  database_.AnnouncePosition(position_);
+  co_return Status();
+}
+
 Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
     SessionPtr session, ExchangeEtcdPositionRequest request) {
   Advance(request.position);

@@ -26,6 +26,8 @@ class EtcdPositionExchange {
   // From then on it ignores the positions of other clusters.
   void SetClusterId(std::uint64_t cluster_id);
   void Advance(const EtcdPosition& position);
+  // Announces that the log of the serving etcd members is rolled back, until the next change.
+  Task<Status> AnnounceRollback();
   Task<Result<ExchangeEtcdPositionReply>> Exchange(SessionPtr session,
                                                    ExchangeEtcdPositionRequest request);
   // Before SetClusterId, these tell what the storage servers have reported.

@@ -98,6 +98,10 @@ Task<Status> RollbackGuard::Poll() {
     NoteRollback(fmt::format(
         "it lacks the change at revision={}, which a metadata service has seen", change.revision));
   }
+  if (has_unpublished_rollback_ || !stored.value.description.empty()) {
+    // The next poll repeats it, and a failure must not delay the record.
+    std::ignore = co_await exchange_.AnnounceRollback();
+  }
   if (has_unpublished_rollback_ && stored.value.description.empty()) {
     const RollbackRecord record{stored.value.generation, rollback_description_,
                                 loop_.GetUnixTimeNs()};

@@ -26,6 +26,9 @@ std::string FormatPosition(const EtcdPosition& position) {
       fmt::format("{} {} {} {} {} {} {} {}", position.cluster_id, position.generation,
                   position.revision, position.entry.term, position.entry.index, change.generation,
                   change.revision, change.writer_id);
+  if (const RaftPosition& entry = position.rolled_back_entry; entry != RaftPosition()) {
+    text += fmt::format(" {} {}", entry.term, entry.index);
+  }
   text += fmt::format(" crc32c={:08x}", ComputeCrc32c(AsBytes(text)));
   text.resize(kFileSize, ' ');
   return text;
@@ -44,6 +47,7 @@ EtcdPosition LoadPosition(const std::string& path) {
   EtcdChange& change = position.last_change;
   fields >> change.generation >> change.revision >> change.writer_id;
   if (!fields) change = {};
+  fields >> position.rolled_back_entry.term >> position.rolled_back_entry.index;
   // The files of earlier releases have only numbers.
   const bool has_checksum = text->find_first_not_of("0123456789 \n") != std::string::npos;
   if (!has_checksum || *text == FormatPosition(position)) return position;
