@@ -70,10 +70,10 @@ Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
 Result<std::string> ReadBackupRevision(const std::string& data_directory) {
   const std::string path = data_directory + "/member/snap/db";
   SF_ASSIGN_OR_RETURN(const std::string output,
-                      RunEtcdctl({"snapshot", "status", "--write-out=json", path}));
+                      RunEtcdutl({"snapshot", "status", "--write-out=json", path}));
   const auto status = nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
   if (!status.contains("revision"))
-    return MakeError(EPROTO, "etcdctl printed no revision for path={}", path);
+    return MakeError(EPROTO, "\"snapshot status\" printed no revision for path={}", path);
   return status["revision"].dump();
 }
 
