@@ -8,8 +8,9 @@
 
 **Fix.** Before a start without such a majority, it reads the local copy of each running member.
 
-**Still open.** A member that has not served since its own start answers no read, so the check misses a report after a restart of the old members. The services still report the rollback.
+**Second fix.** A member that has not served since its own start answers no read. So the services add the last entry of the rolled-back log to the position that they announce, and the
+servers save it until the next change. A member waits beside a peer whose log reaches that entry, unless its own does so in the same term. Announcing the report's time instead would also refuse the current disks when they return.
 
-**Cost.** Up to 3 s for each running member that does not answer.
+**Cost.** Up to 3 s for each running member that does not answer. A lagging member beside a majority that does not serve waits for a service and a server.
 
-**Test.** `EtcdMemberTest.TheCurrentMemberIsKeptIfTheOldOnesHaveLostTheirMajority`. `TheCurrentMemberIsKeptBesideARestartedOldOne` expects the remaining failure.
+**Tests.** `EtcdMemberTest.TheCurrentMemberIsKept*`.

@@ -7,10 +7,18 @@
 
 **Cause.** A metadata service creates a cluster in an empty etcd, and zero of zero servers confirmed that etcd was current.
 
-**Fix.** Until a storage server has registered, names wait, `etcd backup` fails and the status lists a problem. A server with data has another cluster id, so it never registers.
+**First fix.** Until a storage server has registered, names wait and `etcd backup` fails. But a server with an empty disk did register, so one host without its disk still made a new cluster.
 
-**Limit.** A server with an empty disk that starts at that time does register, and the cluster then counts as new.
+**Fix.** `cluster init` and `cluster up` write `tls/creation-permit`. A service creates a cluster only after it has removed that file, and each service removes its copy once it sees a cluster.
+The operator's `site` directory keeps one, which may be copied again. So the permit of `cluster init` also needs all its servers to have started, and none is valid if a server knows a cluster.
+Configurations of earlier releases have no permit. `meta create-cluster` needs none.
 
-**Cost.** In a new cluster, `mkdir`, `ls` and quotas wait for the first server.
+| Rejected option | Reason |
+|---|---|
+| Only a separate command | The installation steps of 0.4.0 would wait for ever. |
+| A cluster id in the configuration | It does not tell the first start from one on empty disks, and old configurations lack it. |
+| Only wait until all servers report empty disks | On a single host, one unmounted disk satisfies that. |
 
-**Test.** `SingleEtcdMemberTest.AnEmptyDiskIsNeitherServedNorBackedUp`.
+**Cost.** The first start of a site waits for all servers, and the service needs write access to `tls`.
+
+**Tests.** `SingleEtcdMemberTest.EmptyDisksDoNotBecomeANewCluster`, `APermitNeedsEmptyDisksOnAllServers` and `AnEmptyDiskIsNeitherServedNorBackedUp`.

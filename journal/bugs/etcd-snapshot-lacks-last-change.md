@@ -24,6 +24,6 @@ a service that knows it cannot write to an older etcd.
 **Cost.** Each batch of changes, locks included, waits for one flush on the servers, and so does a lookup that runs beside it. With eight or more servers, of
 which four have just died, an election delays names for up to a lease. etcd keeps one small key for each service process that ever made a change.
 
-**Limit.** Calls do not wait for servers that are down, so a change has no witness while all of them are.
+**Later.** Calls did not wait for servers that were down, until the witnesses became a [stored set](../etcd-witnesses.md).
 
 **Tests.** `SingleEtcdMemberTest.ADiskThatLacksOnlyTheLastChangeIsNotServed`, `RollbackTest.AWriteToTheOldEtcdDoesNotHideALostChange`, `WitnessQuorumTest`.

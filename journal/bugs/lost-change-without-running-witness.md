@@ -1,12 +1,11 @@
-# A lost metadata change goes unnoticed while all that knew of it are down (open)
+# A lost metadata change went unnoticed while all that knew of it were down
 
-**Found by** the model that added the witnesses of a change, by reasoning. A create succeeds, etcd gets an older disk, the service
-and the servers that have saved the change crash, and only other servers start. A lookup then gives `ENOENT`, until one of those
-servers starts.
+**Found by** reasoning, and later shown on real processes by an independent model-run test.
 
-**Cause.** Every running process then has exactly the state that it would have if the change had never been made.
+**Symptom.** A `mkdir` succeeded while the storage servers were stopped. One etcd member returned on a snapshot and formed a majority with a lagging one. The directory was gone, and no rollback was reported.
 
-**Fix.** None. The only way to tell the two cases apart is to wait for the absent servers after every restart or election. An
-ordinary outage of those servers would then stop all names, although only the calls that need a server may wait for it.
+**Cause.** Both the wait for the witnesses and the confirmation of etcd ended after a timeout.
 
-**Test.** `SingleEtcdMemberTest.ALostChangeIsNoticedWhileItsWitnessesAreDown`, an expected failure.
+**Fix and cost.** Both need a quorum of a [stored set of witnesses](../etcd-witnesses.md).
+
+**Tests.** `WitnessQuorumTest`, `SingleEtcdMemberTest.AChangeIsRefusedWhileItsWitnessesAreDown` and `EitherOfTwoServersNoticesALostChange`.
