@@ -133,7 +133,7 @@ TEST(LifecycleTest, ADamagedEtcdPositionIsNoEvidenceOfARollback) {
 }
 
 TEST(LifecycleTest, ACancelledDrainRemovesItsCopiesBeforeItWaitsForAStoppedServer) {
-  const TestCluster cluster({"--servers", "2", "--redundancy", "none"});
+  const TestCluster cluster({"--servers", "3", "--redundancy", "none"});
   const Client client = cluster.Connect();
   const std::string path = "/" + MakeTemporaryName(GetCopyTag(0));
   GetValue(client.Open(path, {.can_write = true, .creates = true}));

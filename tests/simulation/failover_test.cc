@@ -662,7 +662,7 @@ TEST_F(FailoverTest, LossThatARunningProcessFindsCanBeAccepted) {
   GetServer(2).ReplaceDrive({});
   GetServer(2).Start();
   scenario_->RunFor(10s);
-  GetServer(1).drive().contents() = snapshot;
+  GetServer(1).ReplaceDriveAtReopen(snapshot);
   scenario_->fabric().HealAll();
   ASSERT_TRUE(scenario_->RunUntilHealthy());
   const auto bytes = scenario_->Run(scenario_->client().Read(*file_, {kWholeFile}, kLongTimeout));

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "meta/restore/witness_set.h"
 #include "meta_client/draining.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/migration_messages.h"
@@ -1051,7 +1052,8 @@ class RaisedFloorTest : public SecondRestoreTest {
   RaisedFloorTest() { config_.redundancy = Redundancy::kNone; }
 
   // `newer_file_` is on the first `file_server_count` servers. The others have been down since the
-  // backup, so they confirm it, and the floor rises. `empty_servers` start with them.
+  // backup. It names no witnesses, like one of release 0.4.0, so they confirm it, and the floor
+  // rises. `empty_servers` start with them.
   void RestoreAfterRiseOfFloor(const std::vector<ServerId>& empty_servers,
                                ServerId file_server_count = 2) {
     config_.has_failover = false;
@@ -1065,6 +1067,7 @@ class RaisedFloorTest : public SecondRestoreTest {
     scenario_->CreateFile("/older");
     SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/older", kNoName, kLongTimeout)));
     backup_ = scenario_->BackUpEtcd();
+    SF_EXPECT_OK(backup_.Apply({.deletions = {{meta::kWitnessesKey}}}).status());
     newer_file_ = &scenario_->CreateFile("/newer");
     scenario_->Write(*newer_file_, kWholeFile);
     const MemoryDatabase newer_backup = scenario_->BackUpEtcd();

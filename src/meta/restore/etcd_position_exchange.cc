@@ -12,8 +12,19 @@ constexpr Duration kHedgeDelay = 50ms;
 constexpr Duration kWitnessTimeout = 1s;
 // The same while no witness has saved the change.
 constexpr Duration kFirstWitnessTimeout = 10s;
-// Bounds the calls that wait in the service. Their clients repeat them.
-constexpr Duration kMajorityTimeout = 10s;
+// After it, the client learns which witnesses are silent, and repeats its call.
+constexpr Duration kMajorityTimeout = 1s;
+
+template <typename Predicate>
+Status MakeMajorityError(WitnessSet members, Predicate is_available, std::string_view problem) {
+  const std::size_t member_count = members.size();
+  std::erase_if(members, is_available);
+  std::vector<std::string> names;
+  for (const ServerId server : members) names.push_back(fmt::format("server {}", server));
+  return MakeError(kMetaUnavailableError,
+                   "changes of metadata need a majority of {} witnesses, but [{}] {}", member_count,
+                   fmt::join(names, ", "), problem);
+}
 
 }  // namespace
 
@@ -33,11 +44,14 @@ void EtcdPositionExchange::Advance(const EtcdPosition& position) {
   database_.AnnouncePosition(position_);
 }
 
-Task<Status> EtcdPositionExchange::AnnounceRollback() {
+Task<Result<RaftPosition>> EtcdPositionExchange::GetCommittedEntry() {
   SF_CO_ASSIGN_OR_RETURN(const DatabaseStatus status, co_await database_.GetStatus());
-  position_.rolled_back_entry = std::max(position_.rolled_back_entry, status.entry);
+  co_return status.entry;
+}
+
+void EtcdPositionExchange::AnnounceRollback(const RaftPosition& entry) {
+  position_.rolled_back_entry = std::max(position_.rolled_back_entry, entry);
   database_.AnnouncePosition(position_);
-  co_return Status();
 }
 
 Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
@@ -90,9 +104,7 @@ Status EtcdPositionExchange::CheckMajorityIsLive() const {
   if (!expects_keepers_ || record_.members.empty() || HoldsForMajority(record_.members, is_live)) {
     return {};
   }
-  return MakeError(kMetaUnavailableError,
-                   "changes of metadata wait until most of the storage servers {} are live",
-                   fmt::join(record_.members, ", "));
+  return MakeMajorityError(record_.members, is_live, "are not live");
 }
 
 Task<Status> EtcdPositionExchange::SaveLastChange() {
@@ -103,9 +115,9 @@ Task<Status> EtcdPositionExchange::SaveLastChange() {
     if (IsSavedByMajority(change)) break;
     SF_CO_RETURN_IF_ERROR(CheckMajorityIsLive());
     if (loop_.Now() >= deadline) {
-      co_return MakeError(kMetaUnavailableError,
-                          "no majority of the storage servers {} has saved revision={}",
-                          fmt::join(record_.members, ", "), change.revision);
+      co_return MakeMajorityError(
+          record_.members, [&](ServerId server) { return HasSaved(server, change); },
+          fmt::format("have not saved revision={}", change.revision));
     }
     co_await SleepFor(loop_, kHedgeDelay);
   }

@@ -26,8 +26,9 @@ class EtcdPositionExchange {
   // From then on it ignores the positions of other clusters.
   void SetClusterId(std::uint64_t cluster_id);
   void Advance(const EtcdPosition& position);
-  // Announces that the log of the serving etcd members is rolled back, until the next change.
-  Task<Status> AnnounceRollback();
+  Task<Result<RaftPosition>> GetCommittedEntry();
+  // Announces that the log with `entry` is rolled back, until the next change.
+  void AnnounceRollback(const RaftPosition& entry);
   Task<Result<ExchangeEtcdPositionReply>> Exchange(SessionPtr session,
                                                    ExchangeEtcdPositionRequest request);
   // Before SetClusterId, these tell what the storage servers have reported.
@@ -43,7 +44,7 @@ class EtcdPositionExchange {
   // Fails with kMetaUnavailableError if there are witnesses, and at most half of them are live.
   Status CheckMajorityIsLive() const;
   // Succeeds once a majority of the witnesses has the latest change on disk. Otherwise it fails
-  // with kMetaUnavailableError.
+  // with kMetaUnavailableError, and names the silent ones.
   Task<Status> SaveLastChange();
   // For replies that acknowledge no change. It also returns if the remaining witnesses are silent.
   Task<> TrySaveLastChange() { return TrySave(position_.last_change); }

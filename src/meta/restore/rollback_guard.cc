@@ -89,27 +89,33 @@ Task<Status> RollbackGuard::Poll() {
     co_return co_await Poll();
   }
   if (stored.value.generation < generation_) {
-    NoteRollback(
-        fmt::format("its generation={} is below generation={}, which a metadata service "
-                    "has seen",
-                    stored.value.generation, generation_));
+    NoteRollback(fmt::format("its generation={} is below generation={}, which a metadata service "
+                             "has seen",
+                             stored.value.generation, generation_),
+                 {{kRollbackKey, stored.revision}});
   }
   if (change.generation == generation_ && writer.revision < change.revision) {
-    NoteRollback(fmt::format(
-        "it lacks the change at revision={}, which a metadata service has seen", change.revision));
+    NoteRollback(
+        fmt::format("it lacks the change at revision={}, which a metadata service has seen",
+                    change.revision),
+        {{kWriters.GetKey(change.writer_id), writer.revision}});
   }
-  if (has_unpublished_rollback_ || !stored.value.description.empty()) {
-    // The next poll repeats it, and a failure must not delay the record.
-    std::ignore = co_await exchange_.AnnounceRollback();
+  const bool is_published = !stored.value.description.empty();
+  if (is_published) evidence_ = {{kRollbackKey, stored.revision}};
+  if (!evidence_.empty()) {
+    WithdrawConfirmation();
+    Transaction write{.comparisons = evidence_};
+    SF_CO_ASSIGN_OR_RETURN(const bool has_evidence, co_await AnnounceRollback(write.comparisons));
+    if (has_evidence && !is_published) {
+      const RollbackRecord record{stored.value.generation, rollback_description_,
+                                  loop_.GetUnixTimeNs()};
+      write.comparisons.push_back({kRollbackKey, stored.revision});
+      write.puts.push_back({kRollbackKey, EncodeValue(record)});
+      co_return (co_await store_.Execute(write)).status();
+    }
+    evidence_.clear();
+    if (!has_evidence) co_return Status();
   }
-  if (has_unpublished_rollback_ && stored.value.description.empty()) {
-    const RollbackRecord record{stored.value.generation, rollback_description_,
-                                loop_.GetUnixTimeNs()};
-    const Transaction write{.comparisons = {{kRollbackKey, stored.revision}},
-                            .puts = {{kRollbackKey, EncodeValue(record)}}};
-    co_return (co_await store_.Execute(write)).status();
-  }
-  has_unpublished_rollback_ = false;
   rollback_description_ = stored.value.description;
   record_revision_ = stored.revision;
   has_polled_ = true;
@@ -157,7 +163,8 @@ Task<Status> RollbackGuard::CheckWitness(SnapshotStore& snapshot, ServerId serve
   SF_CO_ASSIGN_OR_RETURN(const auto writer, co_await ReadValue<Marker>(snapshot, writer_key));
   if (change.generation >= generation_ && writer.revision < change.revision) {
     NoteRollback(fmt::format("it lacks the change at revision={}, but server={} has seen it",
-                             change.revision, server));
+                             change.revision, server),
+                 {{writer_key, writer.revision}});
     co_return MakeRollbackError();
   }
   if (witness.generation < generation_) {
@@ -174,7 +181,8 @@ Task<Status> RollbackGuard::CheckWitness(SnapshotStore& snapshot, ServerId serve
     co_return Status();
   }
   NoteRollback(fmt::format("it has {}, but server={} has seen {}", stored.ToString(), server,
-                           witness.ToString()));
+                           witness.ToString()),
+               {{lease_key, lease.revision}, {kLastEventKey, event.revision}});
   co_return MakeRollbackError();
 }
 
@@ -232,18 +240,27 @@ Status RollbackGuard::MakeRollbackError() const {
                    rollback_description_);
 }
 
-void RollbackGuard::NoteRollback(std::string description) {
-  has_unpublished_rollback_ = true;
+void RollbackGuard::NoteRollback(std::string description, std::vector<Comparison> evidence) {
+  evidence_ = std::move(evidence);
   if (is_rolled_back()) return;
   rollback_description_ = std::move(description);
   spdlog::error("{}", MakeRollbackError().message());
+}
+
+Task<Result<bool>> RollbackGuard::AnnounceRollback(std::vector<Comparison> evidence) {
+  const Result<RaftPosition> entry = co_await exchange_.GetCommittedEntry();
+  const Transaction check{.comparisons = std::move(evidence)};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(check));
+  // The next poll repeats it, so a missing `entry` need not delay the record.
+  if (result.is_applied && entry.ok()) exchange_.AnnounceRollback(*entry);
+  co_return result.is_applied;
 }
 
 Task<Status> RollbackGuard::StartGeneration(std::uint64_t generation) {
   WithdrawConfirmation();
   if (has_polled_) SF_CO_RETURN_IF_ERROR(co_await RaiseRevision(max_revision_));
   generation_ = generation;
-  has_unpublished_rollback_ = false;
+  evidence_.clear();
   last_change_ = {};
   co_return Status();
 }

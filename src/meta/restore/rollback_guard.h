@@ -55,7 +55,9 @@ class RollbackGuard final : public KeyValueStore {
   void NoteResult(const TransactionResult& result);
   void WithdrawConfirmation();
   Status MakeRollbackError() const;
-  void NoteRollback(std::string description);
+  void NoteRollback(std::string description, std::vector<Comparison> evidence);
+  // Returns false, without an effect, if `evidence` does not hold in the etcd that serves now.
+  Task<Result<bool>> AnnounceRollback(std::vector<Comparison> evidence);
   Task<Status> StartGeneration(std::uint64_t generation);
   // `floor_revision` is that of the last rise of the floor of the file ids, or of the first id.
   void CountRenewals(const WitnessRecord& witnesses, const std::vector<KeyValue>& leases,
@@ -73,7 +75,8 @@ class RollbackGuard final : public KeyValueStore {
   EtcdChange last_change_;
   Revision record_revision_ = 0;  // Of kRollbackKey.
   std::string rollback_description_;
-  bool has_unpublished_rollback_ = false;
+  // The reads that have shown a rollback. The current disks may return before it is published.
+  std::vector<Comparison> evidence_;
   // The first revision that Poll saw since the confirmation was withdrawn, or 0.
   Revision start_revision_ = 0;
   bool is_confirmed_ = false;

@@ -75,6 +75,7 @@ Task<Status> ServerNode::RunServer() {
     options_.delayed_return_count = server_->GetDelayedReturnCount();
     server_.reset();
     store_.reset();
+    if (next_contents_) drive_.contents() = *std::exchange(next_contents_, std::nullopt);
   }
 }
 

@@ -34,6 +34,10 @@ class ServerNode final : public Node {
   void RequestStop();
   // Kills the server and replaces the contents of its drive.
   void ReplaceDrive(simulator::DriveContents contents);
+  // Replaces them when the running process has closed its store, and is about to open it again.
+  void ReplaceDriveAtReopen(simulator::DriveContents contents) {
+    next_contents_ = std::move(contents);
+  }
 
  private:
   void CreateProgram() override;
@@ -43,6 +47,7 @@ class ServerNode final : public Node {
   void HandleExit(Status status);
 
   simulator::Drive drive_;
+  std::optional<simulator::DriveContents> next_contents_;
   MemorySnapshotFile snapshot_file_{drive_.contents().membership_snapshot};
   MemorySnapshotFile peer_position_file_{drive_.contents().peer_positions};
   ServerOptions options_;

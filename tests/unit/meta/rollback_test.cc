@@ -1,7 +1,9 @@
 #include "meta/namespace/request_expiry.h"
 #include "meta/restore/membership_snapshot.h"
+#include "meta/restore/rollback_guard.h"
 #include "meta_client/meta_session.h"
 #include "protocol/meta_restore_messages.h"
+#include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -48,7 +50,7 @@ class RollbackTest : public MetaFixture {
   HeartbeatRequest RegisterAgain(HeartbeatRequest heartbeat) {
     RegisterRequest request = MakeRegistration(heartbeat.server);
     request.witness = heartbeat.witness;
-    heartbeat.incarnation = Register(request)->incarnation;
+    heartbeat.incarnation = test::GetValue(Register(request)).incarnation;
     return heartbeat;
   }
 
@@ -159,6 +161,16 @@ TEST_F(RollbackTest, NewServerProcessesConfirmAnEtcdWhoseOutcomesHaveExpired) {
   EXPECT_TRUE(LookUp("/previous").ok());
 }
 
+TEST_F(RollbackTest, AFindingIsNotPublishedInTheCurrentEtcd) {
+  for (Duration delay = 0ms; delay <= RollbackGuard::kPollInterval + 10ms; delay += 2ms) {
+    MemoryDatabase current_database = std::exchange(database_, backup_);
+    simulator_.RunFor(delay);
+    database_ = std::move(current_database);
+    simulator_.RunFor(2 * RollbackGuard::kPollInterval);
+    ASSERT_TRUE(LookUp("/previous").ok()) << "delay_ns=" << delay.count();
+  }
+}
+
 TEST_F(RollbackTest, OneOfFourServersNeverConfirms) {
   const HeartbeatRequest heartbeat = heartbeats_[1];
   std::erase_if(heartbeats_, [](const auto& entry) { return entry.first != 0; });
@@ -195,6 +207,7 @@ TEST_F(RollbackTest, RevisionsRiseAboveThoseThatNoServerHasWitnessed) {
     RestartServices();
     AcceptRestore();
     EXPECT_GT(GetView().revision, view_revision);
+    simulator_.RunFor(2 * kHeartbeatInterval);  // The servers learn the generation.
   }
 }
 

@@ -40,7 +40,8 @@ class WitnessQuorumTest : public MetaFixture {
       if (!reply->requires_save) continue;
       saved_database_ = database_;
       co_await SleepFor(meta.loop(), save_time);
-      if (heartbeats_.contains(server)) saved_changes_[server] = position.last_change;
+      if (saves_without_heartbeats_ || heartbeats_.contains(server))
+        saved_changes_[server] = position.last_change;
     }
   }
 
@@ -72,6 +73,7 @@ class WitnessQuorumTest : public MetaFixture {
   std::vector<std::unique_ptr<ClientProcess>> witnesses_;
   std::vector<EtcdChange> saved_changes_;
   MemoryDatabase saved_database_;  // Includes every position that a server has saved.
+  bool saves_without_heartbeats_ = false;
   TaskScope tasks_;
 };
 
@@ -138,6 +140,7 @@ TEST_F(WitnessQuorumTest, TheFlushesForAChangeDoNotGrowWithTheCluster) {
 // position, but a server has stored the revision of a later heartbeat.
 TEST_F(WitnessQuorumTest, TheLossOfEntriesPastTheSavedPositionIsNoRollback) {
   StartWitnesses({10ms, 10ms, 10ms});
+  saves_without_heartbeats_ = true;
   auto heartbeats = std::exchange(heartbeats_, {});
   MeasureCreate();
   const Result<HeartbeatReply> reply = Call(heartbeats[0]);
