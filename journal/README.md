@@ -123,5 +123,4 @@ replaced mechanisms that had caused several:
 - [Mapped pages are updated in place](pages-updated-in-place.md)
 - [Records that outlast etcd](restore-witnesses.md)
 - [Stall detection](stall-detection.md)
-- [Two fixes that are built but not applied](unfinished-fixes.md)
 - [The wall clock](wall-clock.md)
