@@ -145,6 +145,7 @@ void Mount::RunHousekeeping() {
   buffers_->Trim();
   jobs_.ForgetThreads();
   shared_buffers_.RemoveUnused();
+  staged_writes_.RemoveUnused();
   directories_.RemoveExpired(clock_.Now());
   hints_.RemoveExpired(clock_.Now());
   retries_.RemoveExpired(clock_.Now());

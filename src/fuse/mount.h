@@ -10,6 +10,7 @@
 #include "fuse/connection/backing_connection.h"
 #include "fuse/connection/request_reader.h"
 #include "fuse/data/leased_block_table.h"
+#include "fuse/data/staged_write_table.h"
 #include "fuse/io_uring/ring_detector.h"
 #include "fuse/jobs/load_recorder.h"
 #include "fuse/mount_options.h"
@@ -55,6 +56,7 @@ class Mount {
   RingDetector& rings() { return rings_; }
   RequestBufferPool& buffers() { return *buffers_; }
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
+  StagedWriteTable& staged_writes() { return staged_writes_; }
 
  private:
   Mount(EventLoop& loop, MountOptions options);
@@ -68,6 +70,7 @@ class Mount {
   Timer housekeeping_timer_;
   std::unique_ptr<RequestBufferPool> buffers_;
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
+  StagedWriteTable staged_writes_{clock_};
   DirectoryPermissions directories_;
   NamespaceHints hints_;
   KernelDirectories kernel_directories_;

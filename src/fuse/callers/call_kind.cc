@@ -75,23 +75,31 @@ std::vector<iovec> ReadVector(pid_t thread_id, const SystemCall& call) {
   return buffers;
 }
 
-std::uint64_t ReadVectorSize(pid_t thread_id, const SystemCall& call) {
+std::uint64_t SumSizes(const std::vector<iovec>& buffers) {
   std::uint64_t size = 0;
-  for (const iovec& buffer : ReadVector(thread_id, call)) size += buffer.iov_len;
+  for (const iovec& buffer : buffers) size += buffer.iov_len;
   return size;
 }
 
-// For read, write, and their positional and vectored forms.
-TransferArguments ParseTransfer(pid_t thread_id, const SystemCall& call) {
-  const auto is_one_of = [&](std::initializer_list<std::uint64_t> numbers) {
-    return std::ranges::count(numbers, call.number) != 0;
-  };
-  const bool uses_file_offset = is_one_of({SYS_read, SYS_readv, SYS_write, SYS_writev});
-  const bool has_one_buffer = is_one_of({SYS_read, SYS_pread64, SYS_write, SYS_pwrite64});
-  return {.is_write = is_one_of({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2}),
-          .descriptor = static_cast<int>(call.arguments[0]),
-          .offset = uses_file_offset ? -1 : static_cast<off_t>(call.arguments[3]),
-          .size = has_one_buffer ? call.arguments[2] : ReadVectorSize(thread_id, call)};
+bool IsOneOf(const SystemCall& call, std::initializer_list<std::uint64_t> numbers) {
+  return std::ranges::count(numbers, call.number) != 0;
+}
+
+// These two are for read, write, and their positional and vectored forms.
+std::vector<iovec> ParseBuffers(pid_t thread_id, const SystemCall& call) {
+  if (!IsOneOf(call, {SYS_read, SYS_pread64, SYS_write, SYS_pwrite64}))
+    return ReadVector(thread_id, call);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  return {{reinterpret_cast<void*>(call.arguments[1]), call.arguments[2]}};
+}
+
+TransferArguments ParseTransfer(const SystemCall& call, const std::vector<iovec>& buffers) {
+  const bool uses_file_offset = IsOneOf(call, {SYS_read, SYS_readv, SYS_write, SYS_writev});
+  return {
+      .is_write = IsOneOf(call, {SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2}),
+      .descriptor = static_cast<int>(call.arguments[0]),
+      .offset = uses_file_offset ? -1 : static_cast<off_t>(call.arguments[3]),
+      .size = SumSizes(buffers)};
 }
 
 std::vector<TransferArguments> ParseTransfers(pid_t thread_id, const std::vector<iocb>& blocks) {
@@ -105,7 +113,7 @@ std::vector<TransferArguments> ParseTransfers(pid_t thread_id, const std::vector
         {.is_write = code == IOCB_CMD_PWRITE || code == IOCB_CMD_PWRITEV,
          .descriptor = static_cast<int>(block.aio_fildes),
          .offset = block.aio_offset,
-         .size = is_vectored ? ReadVectorSize(thread_id, vector_call) : block.aio_nbytes});
+         .size = is_vectored ? SumSizes(ReadVector(thread_id, vector_call)) : block.aio_nbytes});
   }
   return transfers;
 }
@@ -132,12 +140,7 @@ ReadArguments ParseReadArguments(pid_t thread_id, const SystemCall& call) {
   if (call.number != SYS_read && call.number != SYS_readv) {
     read.offset = static_cast<off_t>(call.arguments[3]);
   }
-  if (call.number == SYS_read || call.number == SYS_pread64) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
-    read.buffers = {{reinterpret_cast<void*>(call.arguments[1]), call.arguments[2]}};
-  } else {
-    read.buffers = ReadVector(thread_id, call);
-  }
+  read.buffers = ParseBuffers(thread_id, call);
   return read;
 }
 
@@ -166,20 +169,23 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_readv:
     case SYS_pread64:
     case SYS_preadv:
-    case SYS_preadv2:
-      return {.kind = CallKind::kOther,
-              .transfers = {ParseTransfer(thread_id, call)},
-              .read = ParseReadArguments(thread_id, call)};
+    case SYS_preadv2: {
+      const ReadArguments read = ParseReadArguments(thread_id, call);
+      return {
+          .kind = CallKind::kOther, .transfers = {ParseTransfer(call, read.buffers)}, .read = read};
+    }
     case SYS_write:
     case SYS_writev:
     case SYS_pwrite64:
     case SYS_pwritev:
     case SYS_pwritev2: {
-      const TransferArguments write = ParseTransfer(thread_id, call);
+      const std::vector<iovec> buffers = ParseBuffers(thread_id, call);
+      const TransferArguments write = ParseTransfer(call, buffers);
       return {.kind = ClassifyWriteFlags(call.number == SYS_pwritev2 ? call.arguments[5] : 0),
               .may_move_file_offset = write.offset == -1,
               .size = write.size,
-              .transfers = {write}};
+              .transfers = {write},
+              .write_buffers = buffers};
     }
     case SYS_sendfile:
       return ClassifySplice(call.arguments[1], call.arguments[0]);

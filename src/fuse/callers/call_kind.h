@@ -67,6 +67,7 @@ struct SystemCallInfo {
   bool is_io_uring_thread = false;    // A worker repeats a read after EAGAIN only once.
   bool may_read_into_kernel = false;  // execve and the like.
   std::optional<ReadArguments> read;
+  std::vector<iovec> write_buffers;      // Of write, pwrite and their vectored forms.
   std::uint64_t block_list_address = 0;  // Of io_submit.
   std::uint64_t block_count = 0;
   std::uint64_t lock_address = 0;                 // Of the struct flock of fcntl.

@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "base/scope_exit.h"
 #include "client/call.h"
 #include "fuse/access/privilege_bits.h"
 #include "fuse/data/write_routing.h"
@@ -14,9 +13,6 @@ namespace {
 
 // Under write-behind, smaller writes go to the mount's buffer.
 constexpr std::size_t kWriteBehindSizeLimit = 512 * kKiB;
-constexpr std::size_t kMinAssistedSize = 4 * kMiB;
-// With more, the shards alone keep the CPUs busy, and use them better than helpers do.
-constexpr std::size_t kMaxIdleTransferCount = 2;
 
 struct Transfer {
   bool is_write() const { return (message.flags & kTransferWrites) != 0; }
@@ -26,7 +22,6 @@ struct Transfer {
   std::uint64_t handle_id = 0;
   TransferMessage message;
   std::optional<SharedBufferTable::Lease> lease;
-  // It is large and few others are running, so it uses the helper threads of the file's shard.
   bool uses_helpers = false;
   SessionId session = 0;  // Of the file's locks.
   QuotaReservation reservation;
@@ -63,15 +58,9 @@ Status ReplyTransfer(Shard& shard, Request& request, Transfer& transfer,
   return {};
 }
 
-// Counts `transfer` for the helper threads until the result is destroyed.
-auto BeginAssistance(ClusterLink& link, const Transfer& transfer) {
-  const std::uint64_t size = transfer.uses_helpers ? transfer.message.size : 0;
-  link.helpers().BeginTransfer(size);
-  return ScopeExit([&link, size] { link.helpers().EndTransfer(size); });
-}
-
 Task<Status> ReadIntoBuffer(Shard& shard, Request& request, EngineFilePtr file, Transfer transfer) {
-  const auto assistance = BeginAssistance(shard.link(), transfer);
+  const AssistedTransfer assistance(shard.link(),
+                                    transfer.uses_helpers ? transfer.message.size : 0);
   request.SetProgressTime({file, &file->progress_time});
   std::vector<ReadExtent> extents = {{transfer.message.offset, transfer.data()}};
   SF_CO_ASSIGN_OR_RETURN(
@@ -92,7 +81,8 @@ Task<Status> FinishWrite(Shard& shard, Request& request, Transfer transfer) {
 
 Task<Status> WriteFromBuffer(Shard& shard, Request& request, EngineFilePtr file,
                              Transfer transfer) {
-  const auto assistance = BeginAssistance(shard.link(), transfer);
+  const AssistedTransfer assistance(shard.link(),
+                                    transfer.uses_helpers ? transfer.message.size : 0);
   request.SetProgressTime({file, &file->progress_time});
   std::vector<WriteExtent> extents = {{transfer.message.offset, transfer.data()}};
   const Status status = co_await shard.link().WriteUnderLocks(
@@ -154,8 +144,7 @@ Task<Status> ServeTransfer(Shard& shard, Request& request, std::uint64_t handle_
   Transfer transfer{handle_id, message, std::move(*lease)};
   if (!IsServable(handle, transfer))
     co_return ReplyTransfer(shard, request, transfer, std::nullopt);
-  transfer.uses_helpers =
-      message.size >= kMinAssistedSize && buffers.lease_count() <= kMaxIdleTransferCount;
+  transfer.uses_helpers = ShouldUseHelpers(shard.mount(), message.size);
   if (transfer.is_write()) co_return co_await StartWrite(shard, request, std::move(transfer));
   WriteBehindBuffer& write_behind = handle.node->write_behind;
   if (message.offset < write_behind.GetEndOffset()) co_await write_behind.Drain();

@@ -16,12 +16,28 @@ constexpr double kMaxUtilization = 0.85;
 constexpr double kMaxUtilizationAfterRemoval = 0.7;
 // Fewer writers for each loop would rarely share a group.
 constexpr std::size_t kMinWriterCountPerLoop = 8;
+constexpr std::size_t kMinAssistedSize = 4 * kMiB;
+// With more, the shards alone keep the CPUs busy, and use them better than helpers do.
+constexpr std::size_t kMaxIdleTransferCount = 2;
 
 }  // namespace
 
 bool IsSmallWrite(const Layout& layout, std::uint64_t write_size) {
   return layout.redundancy == Redundancy::kParity && write_size <= kMaxSmallWriteSize;
 }
+
+bool ShouldUseHelpers(Mount& mount, std::uint64_t transfer_size) {
+  return transfer_size >= kMinAssistedSize &&
+         mount.shared_buffers().lease_count() + mount.staged_writes().data_count() <=
+             kMaxIdleTransferCount;
+}
+
+AssistedTransfer::AssistedTransfer(ClusterLink& link, std::uint64_t size)
+    : link_(link), size_(size) {
+  link_.helpers().BeginTransfer(size_);
+}
+
+AssistedTransfer::~AssistedTransfer() { link_.helpers().EndTransfer(size_); }
 
 std::size_t ChooseLoopCount(std::size_t loop_count, double busy_loop_count,
                             std::size_t max_loop_count) {

@@ -6,7 +6,9 @@
 
 namespace stripeflow::mount {
 
+class ClusterLink;
 class FileNode;
+class Mount;
 class Shard;
 
 // The event loop that transfers data, and the file for its engine.
@@ -17,6 +19,23 @@ struct TransferPath {
 
 // Whether a write can share parity groups and size marks with others of the same engine.
 bool IsSmallWrite(const Layout& layout, std::uint64_t write_size);
+
+// Whether a transfer is large and few others are running, so that it should use the helper threads
+// of its file's shard.
+bool ShouldUseHelpers(Mount& mount, std::uint64_t transfer_size);
+
+// Counts a transfer for the helper threads of `link` while it exists. `size` may be 0.
+class AssistedTransfer {
+ public:
+  AssistedTransfer(ClusterLink& link, std::uint64_t size);
+  AssistedTransfer(const AssistedTransfer&) = delete;
+  AssistedTransfer& operator=(const AssistedTransfer&) = delete;
+  ~AssistedTransfer();
+
+ private:
+  ClusterLink& link_;
+  const std::uint64_t size_;
+};
 
 // Returns how many event loops should serve a file's small writes next. `busy_loop_count` is the
 // sum of the utilizations of the `loop_count` loops that have served them.

@@ -10,6 +10,7 @@
 #include "fuse/operations/append_operation.h"
 #include "fuse/operations/page_operations.h"
 #include "fuse/operations/quota_operations.h"
+#include "fuse/operations/staged_write.h"
 #include "fuse/pages/read_reply.h"
 
 namespace stripeflow::mount {
@@ -78,6 +79,7 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
     co_return true;
   }
   if (session == 0) co_return false;
+  if (call.staging) request.SetProgressTime({node.file, &node.file->progress_time});
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
   SF_CO_RETURN_IF_ERROR(
       co_await shard.link().WriteUnderLocks(session, node.file, std::move(extents)));
@@ -90,6 +92,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
     request.ReplyStatus(call.system_call.repeats_after_eagain ? EAGAIN : kRestartError);
     co_return Status();
   }
+  if (CancelStaging(call, status)) co_return co_await Write(shard, request, std::move(call));
   SF_CO_RETURN_IF_ERROR(status);
   handle.node->RecordWrite(call.offset + call.data.size());
   if (call.MayBeAppend()) handle.node->kernel_size.RecordAppendRequest(call.data.size());
@@ -104,12 +107,14 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   if (call.is_copy) handle.node->kernel_size.RecordCopyReply();
   shard.mount().loads().Record(request.caller(), {.written_byte_count = call.data.size()});
   RingOffsetGuard::FinishTransfer(call.ring_transfer, call.data.size());
-  request.Reply(fuse_reply_write, call.data.size());
+  request.Reply(fuse_reply_write, FinishStaging(call));
   co_return Status();
 }
 
 Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, WriteCall call,
-                           Shard* owner) {
+                           Shard* owner, bool uses_helpers) {
+  const AssistedTransfer assistance(shard.link(), uses_helpers ? call.data.size() : 0);
+  if (call.staging) request.SetProgressTime({file, &file->progress_time});
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
   const Status status = co_await shard.link().engine().Write(
       file, std::move(extents), shard.link().GetDeadline(), BufferAccess::kExclusive);
@@ -234,6 +239,8 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   }
   SF_CO_RETURN_IF_ERROR(RefuseRestOfAppend(handle, call));
   if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
+  co_await StageCall(shard, request, *handle.node, call,
+                     !call.MayBeAppend() && !call.ring_guard && !MayBuffer(handle, call));
   Result<bool> is_written = Status(EINTR, "interrupted");
   {
     const ScopeExit record_result([&] { RecordAppendResult(handle, call, is_written.status()); });
@@ -242,11 +249,12 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());
   }
-  const TransferPath path = IsSmallWrite(handle.node->layout, call.data.size())
-                                ? handle.node->small_writes.ChoosePath(shard, *handle.node)
-                                : handle.transfer_path;
+  FileNode& node = *handle.node;
+  const bool uses_helpers = call.staging && ShouldUseHelpers(shard.mount(), call.data.size());
+  TransferPath path = uses_helpers ? TransferPath{&shard, node.file} : handle.transfer_path;
+  if (IsSmallWrite(node.layout, call.data.size())) path = node.small_writes.ChoosePath(shard, node);
   co_return co_await ContinueOn(*path.shard, shard, request, TransferWrite, path.file,
-                                std::move(call), &shard);
+                                std::move(call), &shard, uses_helpers);
 }
 
 Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,

@@ -2,6 +2,7 @@
 
 #include "fuse/callers/call_kind.h"
 #include "fuse/connection/request_reader.h"
+#include "fuse/data/staged_write_table.h"
 #include "fuse/io_uring/ring_offset_guard.h"
 #include "fuse/pages/page_drops.h"
 #include "fuse/shard.h"
@@ -22,13 +23,20 @@ struct ReadCall {
 };
 
 struct WriteCall {
+  // See StageCall.
+  struct Staging {
+    std::shared_ptr<const StagedData> data;
+    ByteView request_data;
+    std::shared_ptr<const void> token;  // See ThreadWrites::staging_token.
+  };
+
   Extent GetKernelExtent() const { return {kernel_offset, data.size()}; }
   bool MayBeAppend() const { return may_be_append || (flags & O_APPEND) != 0; }
 
   Accessor accessor;
   std::uint64_t kernel_offset = 0;
   std::uint64_t offset = 0;    // In the file. ResolveWrite sets it.
-  ByteView data;               // Inside `buffer`.
+  ByteView data;               // Inside `buffer`, or that of `staging`.
   int flags = 0;               // The descriptor's current status flags.
   SystemCallInfo system_call;  // ResolveWrite sets it if the request may be an append.
   bool is_copy = false;
@@ -40,6 +48,8 @@ struct WriteCall {
   RequestBufferPool::Buffer buffer;
   KernelSize::WriteToken token;
   QuotaReservation reservation;
+  std::shared_ptr<ThreadWrites> thread;  // Null if the request has no visible thread.
+  std::optional<Staging> staging;
 };
 
 // Waits for the buffered writes that may change `extent`.

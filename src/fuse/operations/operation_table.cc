@@ -225,6 +225,15 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
 template <Shard::Operation<WriteCall> WriteBack>
 void ServeWrite(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
                 fuse_file_info* file) {
+  std::shared_ptr<ThreadWrites> thread;
+  if (const pid_t thread_id = fuse_req_ctx(raw)->pid; thread_id != 0 && file->writepage == 0) {
+    thread = GetMount(raw).staged_writes().RecordRequest(thread_id);
+    if (StagedWriteTable::MatchRequest(*thread, file->fh, offset, AsBytes({data, size}))) {
+      thread.reset();
+      fuse_reply_write(raw, size);
+      return;
+    }
+  }
   const IoCall call = file->writepage != 0
                           ? IoCall{"write-back", id, file->fh, IoCallKind::kWriteBack}
                           : IoCall{"write", id, file->fh};
@@ -235,7 +244,8 @@ void ServeWrite(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, of
                      .flags = file->flags,
                      .clears_privileges = MustClearPrivileges(data),
                      .ring_guard = GetRingGuard(raw, id, *file),
-                     .buffer = RequestReader::TakeCurrentBuffer()});
+                     .buffer = RequestReader::TakeCurrentBuffer(),
+                     .thread = std::move(thread)});
 }
 
 void AddDataOperations(fuse_lowlevel_ops& table) {
