@@ -13,7 +13,10 @@ The requests equal those of correct calls. Release 0.4.0 refused the ones that i
 | `FUSE_ASYNC_DIO` | Not built. It does not advance the file offset, and a request then outlives its thread's call and the inode's lock. It does end partial transfers, so `RingCallTracker` can go if the flag is set later. |
 | Refuse all io_uring calls on those kernels | Exact, but fio and every program with explicit offsets would fail. Kept where `/proc` shows nothing. |
 | Admit an unknown request, and refuse a second one at its offset | Not built. The file offset is wrong after the first, and a program that rewrites a block fails. |
-| **Admit a request only with evidence that it is not at offset -1** | Chosen. |
+| Accept any fitting entry or descriptor as evidence | Built first. It let a call at offset -1 pass by an older entry: see below. Kept for `O_DIRECT`. |
+| Let each entry admit one request | Not built. An entry that fails before its request, or belongs to another registered file, would still admit another call. |
+| Refuse every call without `O_DIRECT` | Exact, but reads have a proof. Kept for writes. |
+| **Admit a request only with evidence that it is not at offset -1, which must be a proof without `O_DIRECT`** | Chosen. |
 
 ## Evidence
 
@@ -21,17 +24,21 @@ An entry at offset -1 that fits the request gives `EIO`, except in the first two
 
 | Evidence | Why it holds |
 |---|---|
-| The thread is no worker, and has not polled, or writes without `O_DIRECT` | From Linux 6.12 on, a poll precedes each attempt, except with `O_NONBLOCK`. Only workers make those writes. This needs no ptrace access. |
+| The thread is no worker, and has not polled, or writes without `O_DIRECT` | From Linux 6.12 on, a poll precedes each attempt, except with `O_NONBLOCK`, and when a worker continues a chain of linked entries. Only workers make those writes. This needs no ptrace access. |
 | The thread is in a system call that makes this transfer | The call's number is not enough, since a linked entry can start at the end of any call. |
-| A ring has an entry with this offset and size | |
-| No descriptor of the file has this file offset | A call at offset -1 starts there. It does not count if the handle may be a registered file without a descriptor. |
-| The entry was in a ring during a poll | A program can reuse a slot before a worker makes the request. The submitting thread polls for such a write before it returns. |
+| A ring has an entry with this offset and size | Without `O_DIRECT`, the thread's kernel stack must also have `io_submit_sqes`. The program cannot reuse a slot before that function returns, so an entry at offset -1 would be visible. |
+| No descriptor of the file has this file offset | A call at offset -1 starts there. Without `O_DIRECT`, the handle must be the file's only one. With it, the handle must not be a registered file without a descriptor. |
 | The process has no ring | Yama hides the entries, but not the descriptors. |
 | With `O_NONBLOCK`, the request is repeated after `EAGAIN` without a poll | io_uring would have polled. `EIO` instead would fail every program that sets the flag on a regular file, on a mount in a container. |
 
-**What no mount can see.** The kernel keeps no record of a consumed entry, and a completed one stays in its slot. So an entry at offset -1 passes if the program overwrites it before its request, and
-either an older entry has exactly that file offset and size, or it has closed the descriptor, whose offset is not 0, and holds another one of the file. Only the refusal of all io_uring calls avoids that.
-With `O_DIRECT`, ext4 does not advance the file offset either: three overwrites of 4 KiB at offset -1 succeeded there, and left it at 0.
+**What no mount can see.** The kernel keeps no record of a consumed entry, and a completed one stays in its slot. So an entry at offset -1 can be overwritten before its request, while
+an older entry has exactly that file offset and size, or while its descriptor is closed and another one of the file is open.
+
+- With `O_DIRECT` such a call passes. ext4 does not advance the file offset either: three overwrites of 4 KiB at offset -1 succeeded there, and left it at 0.
+- Without the flag, ext4 advances it, so the mount needs a proof. A read has one. A write never has: a worker makes it after up to 127 repeated attempts, and its first offset is usually the file offset, 0.
+  So these writes get `EIO`. They took 30 ms each before, which the table below shows.
+
+Tests: `GuardedRingTest.AnOlderEntryAdmitsNoCallWithoutODirect`, and `DirectRingTest.AWriteAtTheFileOffsetFailsIfAWorkerStartsItAfterALink` for a write that no poll precedes, which the guard had not seen at all.
 
 ## Continuations
 
@@ -46,10 +53,10 @@ The mount refuses that request, and the call returns its short count. This needs
 
 ## Cost
 
-Counted, for a handle that io_uring uses on such a kernel: one more poll and one notification for a partial transfer, and one or two more reads of the rings for a write without `O_DIRECT`.
-Linux 6.1 now sends its polls too, 127 for such a write. A call with `O_NONBLOCK` reads two more files in `/proc`. No round trip or flush is added.
+Counted, for a handle that io_uring uses on such a kernel: one more poll and one notification for a partial transfer, and one read of the kernel stack for a read.
+Each thread's name is read once a second. A call with `O_NONBLOCK` reads two more files in `/proc`. No round trip or flush is added.
 
-Median latency of 100 calls of 4 KiB in ms, from three alternating runs. The mount could not probe, the build had `-O1`, and the 32 cores had a load of 20.
+Before the refusal of writes without `O_DIRECT`, median latency of 100 calls of 4 KiB in ms, from three alternating runs. The mount could not probe, the build had `-O1`, and the 32 cores had a load of 20.
 
 | Call | Before | After |
 |---|---|---|
@@ -57,7 +64,7 @@ Median latency of 100 calls of 4 KiB in ms, from three alternating runs. The mou
 | io_uring write | 33.6, 31.1, 30.3 | 36.5, 34.6, 26.1 |
 | `pread` with `O_NONBLOCK` | 1.23, 0.87, 1.12 | 1.40, 1.06, 0.82 |
 
-The larger cost is the [calls that now fail](../docs/io-uring.md): appends at offset -1, and without ptrace access all of io_uring, and some calls with `O_DIRECT` or `O_NONBLOCK`.
+The larger cost is the [calls that now fail](../docs/io-uring.md): appends at offset -1, writes without `O_DIRECT`, and without ptrace access all of io_uring, and some calls with `O_DIRECT` or `O_NONBLOCK`.
 
 ## Runs on affected kernels
 

@@ -1,5 +1,6 @@
 // io_uring, whose offsets many kernels do not advance.
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/uio.h>
@@ -58,6 +59,11 @@ class DirectRingTest : public GuardedMountFixture,
     entry.flags = std::get<1>(GetParam());
     return entry;
   }
+  static bool IsDirect() { return (std::get<0>(GetParam()) & O_DIRECT) != 0; }
+  // The mount refuses a worker's read without O_DIRECT at the file offset.
+  void PrepareExplicitReads() const {
+    if (!IsDirect() && std::get<1>(GetParam()) == IOSQE_ASYNC) ::lseek(file_.get(), 1, SEEK_SET);
+  }
   io_uring_sqe MakeRegisteredWrite(off_t offset, std::string_view text) const {
     io_uring_sqe entry = MakeEntry(IORING_OP_WRITE, offset, text);
     entry.fd = 0;
@@ -101,6 +107,13 @@ TEST_P(DirectRingTest, WritesAtTheFileOffsetDoNotReplaceEachOther) {
   }
 }
 
+TEST_P(DirectRingTest, AWriteAtTheFileOffsetFailsIfAWorkerStartsItAfterALink) {
+  Ring ring;
+  ring.Submit({{.opcode = IORING_OP_FSYNC, .flags = IOSQE_IO_LINK, .fd = file_.get()},
+               MakeEntry(IORING_OP_WRITE, kFileOffset, "x"sv)});
+  EXPECT_THAT(ring.WaitForResults(), ElementsAre(0, -EIO));
+}
+
 TEST_P(DirectRingTest, WritesToARegisteredFileDoNotReplaceEachOther) {
   for (const bool keeps_descriptor : {true, false}) {
     Ring ring;
@@ -111,13 +124,14 @@ TEST_P(DirectRingTest, WritesToARegisteredFileDoNotReplaceEachOther) {
       ASSERT_EQ(::lseek(file_.get(), 7, SEEK_SET), 7);
     }
     ExpectWritesToAdvanceOrFail([&](std::string_view record) {
-      EXPECT_EQ(ring.RunEntry(MakeRegisteredWrite(100, "index")), 5);
+      EXPECT_EQ(ring.RunEntry(MakeRegisteredWrite(100, "index")), IsDirect() ? 5 : -EIO);
       return ring.RunEntry(MakeRegisteredWrite(kFileOffset, record));
     });
   }
 }
 
 TEST_P(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
+  PrepareExplicitReads();
   // The first request of a large read then ends at exactly 1 MiB.
   const std::unique_ptr<char, void (*)(void*)> buffer(
       static_cast<char*>(std::aligned_alloc(kMiB, 2 * kMiB)), std::free);
@@ -142,6 +156,7 @@ TEST_P(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
 }
 
 TEST_P(DirectRingTest, NoOtherReadIsTakenForAContinuation) {
+  PrepareExplicitReads();
   Ring ring(4);
   WriteAt(file_, 0, GenerateText(4096, 1));
   // The second read's request equals the continuation of the first.
@@ -182,7 +197,7 @@ TEST_P(PartialDirectRingTest, TheRestOfAWriteDoesNotReplaceItsStart) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Descriptors, PartialDirectRingTest,
-                         ::testing::Values(std::tuple(0, 0), std::tuple(O_DIRECT, 0),
+                         ::testing::Values(std::tuple(O_DIRECT, 0),
                                            std::tuple(O_DIRECT, int{IOSQE_ASYNC})));
 
 using GuardedRingTest = GuardedMountFixture;
@@ -211,30 +226,37 @@ TEST_F(GuardedRingTest, RefusesOnlyCallsAtTheFileOffset) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "cdef");
 }
 
-TEST_F(GuardedRingTest, ExplicitWritesSucceedAfterTheReuseOfTheirSlots) {
-  const std::string text = GenerateText(8, 1);
-  for (const bool is_registered : {false, true}) {
-    const std::string name = fmt::to_string(is_registered);
-    FileDescriptor file = OpenFile(GetPath(name));
-    const int descriptor = is_registered ? 0 : file.get();
-    Ring ring(1);
-    ASSERT_TRUE(!is_registered || ring.RegisterFile(std::exchange(file, {})));
-    for (off_t offset = 7; offset >= 0; --offset) {
-      io_uring_sqe entry = MakeRingEntry(IORING_OP_WRITE, descriptor, offset, {&text[offset], 1});
-      entry.flags = is_registered ? IOSQE_FIXED_FILE : 0;
-      ring.Submit({entry});
-      ring.ClearSlots();
-    }
-    EXPECT_THAT(ring.WaitForResults(), Each(1));
-    EXPECT_EQ(ReadWholeFile(GetSecondPath(name)), text);
+TEST_F(GuardedRingTest, AnOlderEntryAdmitsNoCallWithoutODirect) {
+  WriteWholeFile(GetPath("file"), "text");
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  std::string buffer(1, 'x');
+  for (const int opcode : {IORING_OP_WRITE, IORING_OP_READ}) {
+    Ring older_ring;
+    EXPECT_EQ(older_ring.RunEntry(MakeRingEntry(opcode, file.get(), 0, buffer)),
+              opcode == IORING_OP_READ ? 1 : -EIO);
+    // The call starts when the pipe has data, and its entry is gone by then.
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(::pipe(descriptors.data()), 0);
+    const FileDescriptor reader(descriptors[0]);
+    const FileDescriptor writer(descriptors[1]);
+    Ring ring;
+    ring.Submit({{.opcode = IORING_OP_POLL_ADD,
+                  .flags = IOSQE_IO_LINK,
+                  .fd = reader.get(),
+                  .poll_events = POLLIN},
+                 MakeRingEntry(opcode, file.get(), kFileOffset, buffer)});
+    ring.ClearSlots();
+    ASSERT_EQ(::write(writer.get(), "x", 1), 1);
+    EXPECT_EQ(ring.WaitForResults()[1], -EIO) << "opcode=" << opcode;
   }
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
 }
 
 TEST_F(GuardedRingTest, FioVerifiesWhatItWrote) {
   if (!IsOk(RunCommand({"sh", "-c", "command -v fio"}))) GTEST_SKIP() << "fio is not installed";
   EXPECT_TRUE(IsOk(RunCommand({"sh", "-ec", R"sh(
-    for engine in "libaio --direct=1" io_uring "io_uring --direct=1 --nonvectored=0" \
-                  "io_uring --registerfiles --fixedbufs --sqthread_poll=1"; do
+    for engine in "libaio --direct=1" "io_uring --direct=1 --nonvectored=0" \
+                  "io_uring --direct=1 --registerfiles --fixedbufs --sqthread_poll=1"; do
       fio --name=job --directory="$0" --ioengine=$engine --iodepth=8 --size=16m --rw=randwrite \
           --bsrange=4k-2m --verify=crc32c --verify_fatal=1 --verify_state_save=0 --unlink=1
     done

@@ -110,6 +110,11 @@ std::string ReadMappingTable(pid_t thread_id) {
   return table.ok() ? std::move(*table) : "";
 }
 
+std::string ReadKernelStack(pid_t thread_id) {
+  Result<std::string> stack = ReadTextFile(fmt::format("/proc/{}/stack", thread_id));
+  return stack.ok() ? std::move(*stack) : "";
+}
+
 std::optional<std::uint64_t> ReadFileOffset(pid_t thread_id, int descriptor, FileIdentity file) {
   const Result<FileIdentity> source =
       ReadFileIdentity(fmt::format("/proc/{}/fd/{}", thread_id, descriptor));

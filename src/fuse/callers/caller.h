@@ -53,6 +53,10 @@ bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);
 // Returns the text of /proc/PID/maps, which is empty without ptrace access. It may block.
 std::string ReadMappingTable(pid_t thread_id);
 
+// Returns the kernel functions that the thread is in, one on each line and the innermost first. The
+// result is empty without CAP_SYS_ADMIN and ptrace access, and unreliable while the thread runs.
+std::string ReadKernelStack(pid_t thread_id);
+
 // Returns the file offset of `descriptor`, or nullopt unless it is known to refer to `file`.
 std::optional<std::uint64_t> ReadFileOffset(pid_t thread_id, int descriptor, FileIdentity file);
 

@@ -1,9 +1,13 @@
 #include "fuse/io_uring/offset_source.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <map>
+#include <thread>
 
+#include "base/event_loop.h"
 #include "fuse/callers/caller.h"
 #include "fuse/io_uring/ring_entries.h"
 
@@ -14,6 +18,8 @@ namespace {
 constexpr int kMultishotRead = 49;
 constexpr int kFixedVectoredRead = 60;
 constexpr int kFixedVectoredWrite = 61;
+constexpr Duration kStackPollInterval = 20us;
+constexpr int kMaxStackPollCount = 1000;
 
 std::optional<TransferArguments> ParseEntry(const io_uring_sqe& entry) {
   const auto offset = static_cast<off_t>(entry.off);
@@ -71,48 +77,73 @@ bool DiffersFromFileOffset(const TransferRequest& request) {
   return has_descriptor;
 }
 
-}  // namespace
-
-std::set<RingTransfer> ListRingTransfers(pid_t thread_id, bool is_write) {
-  std::set<RingTransfer> transfers;
-  for (const io_uring_sqe& entry : ReadRingEntries(thread_id)) {
-    const std::optional<TransferArguments> arguments = ParseEntry(entry);
-    if (!arguments || arguments->is_write != is_write) continue;
-    transfers.insert(
-        {*arguments, (entry.flags & IOSQE_FIXED_FILE) != 0, (entry.rw_flags & RWF_APPEND) != 0});
+// A linked or drained entry starts outside io_submit_sqes, when its slot may have been reused.
+bool WaitsInSubmission(pid_t thread_id) {
+  for (int count = 0; count < kMaxStackPollCount; ++count) {
+    const std::string stack = ReadKernelStack(thread_id);
+    if (stack.find("request_wait_answer") != std::string::npos)
+      return stack.find("io_submit_sqes") != std::string::npos;
+    if (stack.empty() && ReadKernelStack(::gettid()).empty()) break;
+    std::this_thread::sleep_for(kStackPollInterval);
   }
-  return transfers;
+  return false;
 }
 
-OffsetSource FindOffsetSource(const TransferRequest& request,
-                              const std::set<RingTransfer>& transfers) {
+OffsetSource FindInSnapshot(const TransferRequest& request, const RingSnapshot& snapshot) {
   bool has_explicit_offset = false;
+  bool has_registered_file = false;
   bool has_registered_file_offset = false;
   // Completed entries stay in a ring, so several can match.
-  for (const auto& [arguments, is_registered_file, has_append_flag] : transfers) {
+  for (const auto& [arguments, has_append_flag, file_offset] : snapshot.transfers) {
+    has_registered_file |= !file_offset;
     const bool is_append = IsAppend(request) || (has_append_flag && request.is_write);
     if (is_append && !IsAppend(request) && !request.may_be_append) continue;
     if (!CanCause(arguments, is_append, request)) continue;
-    if (is_registered_file) {
-      (arguments.offset < 0 ? has_registered_file_offset : has_explicit_offset) = true;
-      continue;
-    }
-    if (has_explicit_offset && arguments.offset >= 0) continue;
-    const auto file_offset = ReadFileOffset(request.thread_id, arguments.descriptor, request.file);
-    if (!file_offset) continue;
-    if (arguments.offset < 0 && (is_append || file_offset == request.extent.offset))
+    if (arguments.offset >= 0) {
+      has_explicit_offset = true;
+    } else if (!file_offset) {
+      has_registered_file_offset = true;
+    } else if (is_append || file_offset == request.extent.offset) {
       return OffsetSource::kRingFileOffset;
-    has_explicit_offset |= arguments.offset >= 0;
+    }
   }
-  if (has_explicit_offset && !has_registered_file_offset) return OffsetSource::kOther;
+  // With O_DIRECT, Linux does not advance the offset on ext4 either, so a call that passes by an
+  // older entry or another handle's descriptor behaves as it does there. Other calls need proof,
+  // and a write has none: a worker makes it after the submission has returned.
+  const bool is_direct = (request.flags & O_DIRECT) != 0;
+  if (!is_direct && request.is_write) return OffsetSource::kUnknown;
+  if (has_explicit_offset && !has_registered_file_offset && (is_direct || snapshot.has_own_entry))
+    return OffsetSource::kOther;
   // A registered file needs no descriptor, so those that /proc shows may be of other handles.
-  const bool shows_handle =
-      request.is_only_handle || std::ranges::none_of(transfers, &RingTransfer::is_registered_file);
+  const bool shows_handle = request.is_only_handle || (is_direct && !has_registered_file);
   if (shows_handle && DiffersFromFileOffset(request)) return OffsetSource::kOther;
   return has_registered_file_offset ? OffsetSource::kRingFileOffset : OffsetSource::kUnknown;
 }
 
-OffsetSource FindOffsetSource(const TransferRequest& request, const SystemCallInfo& call) {
+}  // namespace
+
+RingSnapshot TakeRingSnapshot(pid_t thread_id, FileIdentity file, bool is_write, bool is_waiting) {
+  RingSnapshot snapshot;
+  std::map<int, std::optional<std::uint64_t>> file_offsets;
+  for (const io_uring_sqe& entry : ReadRingEntries(thread_id)) {
+    const std::optional<TransferArguments> arguments = ParseEntry(entry);
+    if (!arguments || arguments->is_write != is_write) continue;
+    RingTransfer transfer{*arguments, (entry.rw_flags & RWF_APPEND) != 0};
+    if ((entry.flags & IOSQE_FIXED_FILE) == 0) {
+      const auto [known, is_new] = file_offsets.try_emplace(entry.fd);
+      if (is_new) known->second = ReadFileOffset(thread_id, entry.fd, file);
+      if (!known->second) continue;
+      transfer.file_offset = known->second;
+    }
+    snapshot.transfers.push_back(transfer);
+  }
+  snapshot.has_own_entry =
+      is_waiting && !is_write && !snapshot.transfers.empty() && WaitsInSubmission(thread_id);
+  return snapshot;
+}
+
+OffsetSource FindOffsetSource(const TransferRequest& request, const SystemCallInfo& call,
+                              const RingSnapshot* snapshot) {
   // A thread can start a linked io_uring call at the end of any system call.
   bool matches_call = false;
   for (const TransferArguments& transfer : call.transfers) {
@@ -126,7 +157,10 @@ OffsetSource FindOffsetSource(const TransferRequest& request, const SystemCallIn
     matches_call |= file_offset.has_value();
   }
   const OffsetSource source =
-      FindOffsetSource(request, ListRingTransfers(request.thread_id, request.is_write));
+      snapshot != nullptr
+          ? FindInSnapshot(request, *snapshot)
+          : FindInSnapshot(request, TakeRingSnapshot(request.thread_id, request.file,
+                                                     request.is_write, /*is_waiting=*/true));
   if (source != OffsetSource::kUnknown) return source;
   const bool is_in_ring = call.is_io_uring_thread || call.repeats_after_eagain;
   return matches_call || (!is_in_ring && !MayHaveRing(request.thread_id)) ? OffsetSource::kOther

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <compare>
-#include <set>
+#include <optional>
+#include <vector>
 
 #include "fuse/callers/call_kind.h"
 #include "mount_protocol/process_tree.h"
@@ -23,14 +23,19 @@ struct TransferRequest {
   bool is_only_handle = false;    // Of its file, on this mount.
 };
 
-// A read or write in a submission queue.
+// A read or write in a submission queue, which may be of one file.
 struct RingTransfer {
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang 14 misreads the generated comparison with 0.
-  auto operator<=>(const RingTransfer&) const = default;
-
   TransferArguments arguments;
-  bool is_registered_file = false;  // The descriptor is then an index, which /proc cannot resolve.
   bool has_append_flag = false;
+  // Nullopt for a registered file, whose index /proc cannot resolve.
+  std::optional<std::uint64_t> file_offset;
+};
+
+// The reads or the writes that the rings of a process show at one time.
+struct RingSnapshot {
+  std::vector<RingTransfer> transfers;
+  // The thread was submitting the call that it waited for, so that entry had not been reused.
+  bool has_own_entry = false;
 };
 
 enum class OffsetSource : std::uint8_t {
@@ -39,13 +44,12 @@ enum class OffsetSource : std::uint8_t {
   kOther,  // An explicit offset, or a call that is not io_uring's.
 };
 
-// Returns the reads or the writes that the rings of the thread's process still show.
-std::set<RingTransfer> ListRingTransfers(pid_t thread_id, bool is_write);
+// With `is_waiting`, the thread waits for the reply to a request, or is about to.
+RingSnapshot TakeRingSnapshot(pid_t thread_id, FileIdentity file, bool is_write, bool is_waiting);
 
-// `call` is the system call of the request's thread.
-OffsetSource FindOffsetSource(const TransferRequest& request, const SystemCallInfo& call);
-// The same, from an earlier result of ListRingTransfers.
-OffsetSource FindOffsetSource(const TransferRequest& request,
-                              const std::set<RingTransfer>& transfers);
+// `call` is the system call of the request's thread. `snapshot` is from the poll that preceded the
+// request, or null.
+OffsetSource FindOffsetSource(const TransferRequest& request, const SystemCallInfo& call,
+                              const RingSnapshot* snapshot);
 
 }  // namespace stripeflow::mount

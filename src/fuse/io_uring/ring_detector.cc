@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "fuse/io_uring/ring_probe.h"
+#include "fuse/io_uring/worker_threads.h"
 
 namespace stripeflow::mount {
 
@@ -27,10 +28,11 @@ std::shared_ptr<RingOffsetGuard> RingDetector::GetPollGuard(FileId file, std::ui
 }
 
 std::shared_ptr<RingOffsetGuard> RingDetector::GetTransferGuard(FileId file,
-                                                                std::uint64_t handle_id,
-                                                                int flags) {
+                                                                std::uint64_t handle_id, int flags,
+                                                                pid_t thread_id) {
   if (GetScope(flags) == GuardScope::kNone) return nullptr;
-  if (!PollsBeforeAttempts(flags)) return GetPollGuard(file, handle_id);
+  if (!PollsBeforeAttempts(flags) || MayBeRingWorker(thread_id))
+    return GetPollGuard(file, handle_id);
   const std::scoped_lock lock(mutex_);
   const auto entry = guards_.find({file, handle_id});
   return entry != guards_.end() && entry->second->HasRingPoll() ? entry->second : nullptr;

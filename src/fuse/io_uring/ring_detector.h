@@ -10,7 +10,8 @@
 namespace stripeflow::mount {
 
 // Selects the requests that need a RingOffsetGuard, which is too slow for all. Recent kernels poll
-// a handle before io_uring uses it, unless it has O_NONBLOCK. Thread-safe.
+// a handle before io_uring uses it, unless it has O_NONBLOCK, or a worker continues a chain of
+// linked entries. Thread-safe.
 class RingDetector {
  public:
   // Call it once the mount serves requests. Without a result, the guard stays on.
@@ -20,8 +21,8 @@ class RingDetector {
   // Returns the guard that must see the handle's polls, or null if none matters on this kernel.
   std::shared_ptr<RingOffsetGuard> GetPollGuard(FileId file, std::uint64_t handle_id);
   // Returns null if a read or write needs no guard. `flags` are the descriptor's status flags.
-  std::shared_ptr<RingOffsetGuard> GetTransferGuard(FileId file, std::uint64_t handle_id,
-                                                    int flags);
+  std::shared_ptr<RingOffsetGuard> GetTransferGuard(FileId file, std::uint64_t handle_id, int flags,
+                                                    pid_t thread_id);
   // Whether a RingPoll::kAttempt precedes each nonblocking attempt on a descriptor with `flags`.
   bool PollsBeforeAttempts(int flags) const;
   void RecordRelease(FileId file, std::uint64_t handle_id);

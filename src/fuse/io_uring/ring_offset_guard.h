@@ -30,20 +30,11 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   };
   using TransferPtr = std::shared_ptr<const Transfer>;
 
-  enum class PollReply : std::uint8_t {
-    kReady,
-    kNotReady,
-    kReadyAfterInspection,  // RecordSubmittedWrites comes first.
-  };
-
   // The program does not see this error: its call returns the short count.
   static constexpr int kContinuationError = ECANCELED;
 
-  // Takes ownership of `notification`, which may be null.
-  PollReply RecordPoll(pid_t thread_id, std::uint32_t events, fuse_pollhandle* notification);
-  // Saves the entries of a thread that waits for a poll. It may reuse their slots before a worker
-  // makes their requests. This may block, so it must not run on a shard.
-  void RecordSubmittedWrites(pid_t thread_id);
+  // Takes ownership of `notification`, which may be null. Returns whether the file is ready.
+  bool RecordPoll(pid_t thread_id, std::uint32_t events, fuse_pollhandle* notification);
   // Whether io_uring has polled the handle.
   bool HasRingPoll();
 
@@ -55,16 +46,13 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
 
  private:
   RingCallTracker& GetTracker(bool is_write) { return trackers_[is_write ? 1 : 0]; }
-  Task<OffsetSource> InspectCaller(Shard& shard, TransferRequest request);
-  Status AdmitUnknownRequest(const TransferRequest& request);
+  Status AdmitUnknownRequest(const TransferRequest& request, bool is_worker);
 
   std::mutex mutex_;
   std::array<RingCallTracker, 2> trackers_;
   std::unique_ptr<fuse_pollhandle, void (*)(fuse_pollhandle*)> notification_{
       nullptr, fuse_pollhandle_destroy};
   bool has_ring_poll_ = false;
-  std::uint64_t write_wait_count_ = 0;
-  std::set<RingTransfer> submitted_writes_;
   std::deque<Extent> postponed_extents_;  // Of the requests that have got EAGAIN.
 };
 

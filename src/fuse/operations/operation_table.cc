@@ -195,7 +195,7 @@ bool HasInflatedPages(Extent extent) {
 
 std::shared_ptr<RingOffsetGuard> GetRingGuard(fuse_req_t raw, FileId id,
                                               const fuse_file_info& file) {
-  return GetMount(raw).rings().GetTransferGuard(id, file.fh, file.flags);
+  return GetMount(raw).rings().GetTransferGuard(id, file.fh, file.flags, fuse_req_ctx(raw)->pid);
 }
 
 void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 namespace stripeflow::mount {
 namespace {
@@ -14,10 +15,10 @@ TEST(RingDetectorTest, APollDuringTheProbeDoesNotDisablePolls) {
     return std::optional(RingBehavior{.advances_offset = flags == 0, .polls_first = true});
   };
   detector.emplace().ProbeKernel({}, probe_behavior);
-  EXPECT_EQ(detector->GetTransferGuard(1, 1, O_DIRECT), nullptr);
+  EXPECT_EQ(detector->GetTransferGuard(1, 1, O_DIRECT, ::gettid()), nullptr);
   detector->GetPollGuard(1, 1)->RecordPoll(1, POLLIN, nullptr);
-  EXPECT_EQ(detector->GetTransferGuard(1, 1, 0), nullptr);
-  EXPECT_NE(detector->GetTransferGuard(1, 1, O_DIRECT), nullptr);
+  EXPECT_EQ(detector->GetTransferGuard(1, 1, 0, ::gettid()), nullptr);
+  EXPECT_NE(detector->GetTransferGuard(1, 1, O_DIRECT, ::gettid()), nullptr);
 }
 
 }  // namespace
