@@ -14,6 +14,7 @@
 #include "fuse/inodes/kernel_size.h"
 #include "fuse/jobs/job_table.h"
 #include "fuse/locks/lock_holders.h"
+#include "fuse/names/file_creation.h"
 #include "fuse/pages/backing_file.h"
 #include "fuse/pages/mapped_pages.h"
 #include "fuse/pages/page_copies.h"
@@ -143,6 +144,7 @@ class FileNode {
   std::string name;                   // For messages.
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
+  std::shared_ptr<FileCreation> creation;
   bool was_looked_up = false;
   std::size_t open_count = 0;
   std::size_t read_write_count = 0;  // The handles through which a mapping can store.

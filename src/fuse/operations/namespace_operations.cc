@@ -94,26 +94,35 @@ void ReplyToRemoval(Shard& shard, Request& request, std::shared_ptr<RemovalTable
 
 }  // namespace
 
+CreateRequest MakeCreateRequest(const Shard& shard, PathReference path, FileType type, mode_t mode,
+                                Caller caller) {
+  return {.path = std::move(path),
+          .type = type,
+          .mode = mode & ALLPERMS,
+          .uid = caller.uid,
+          .gid = caller.gid,
+          .default_striping = {shard.options().stripe_size, shard.options().stripe_count},
+          .caller = std::move(caller)};
+}
+
+Task<Result<CreateReply>> SendCreate(Shard& shard, const CreateRequest& create) {
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
+                         co_await ChargeNewFile(shard, create.uid));
+  shard.mount().hints().ForgetDirectory(create.path.base);
+  co_return co_await shard.link().CallMeta(create);
+}
+
 Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference path, mode_t mode,
                                   std::string symlink_target) {
   const fuse_ctx caller = request.caller();
   SF_CO_ASSIGN_OR_RETURN(const FileType type, ToFileType(mode));
-  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
-                         co_await ChargeNewFile(shard, caller.uid));
-  const CreateRequest create{
-      .path = std::move(path),
-      .type = type,
-      .mode = mode & ALLPERMS,
-      .uid = caller.uid,
-      .gid = caller.gid,
-      .default_striping = {shard.options().stripe_size, shard.options().stripe_count},
-      .symlink_target = std::move(symlink_target),
-      .caller = DescribeCaller(caller)};
+  CreateRequest create =
+      MakeCreateRequest(shard, std::move(path), type, mode, DescribeCaller(caller));
+  create.symlink_target = std::move(symlink_target);
   ForbidInterruption(request);
-  shard.mount().hints().ForgetDirectory(create.path.base);
   shard.mount().hints().ForgetLookup(caller.pid);
   const TimePoint start_time = shard.loop().Now();
-  SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
+  SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await SendCreate(shard, create));
   SaveDirectory(shard, reply.directory, start_time);
   co_return std::move(reply.file);
 }

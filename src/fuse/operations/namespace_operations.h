@@ -6,6 +6,10 @@
 
 namespace stripeflow::mount {
 
+CreateRequest MakeCreateRequest(const Shard& shard, PathReference path, FileType type, mode_t mode,
+                                Caller caller);
+// Charges the new file to its owner's quota.
+Task<Result<CreateReply>> SendCreate(Shard& shard, const CreateRequest& create);
 // Creates a name that must not exist, owned by the caller. `mode` has the file type bits.
 Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference path, mode_t mode,
                                   std::string symlink_target = {});

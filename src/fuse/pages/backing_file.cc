@@ -16,7 +16,7 @@ BackingFile::BackingFile(const KernelAccess& front, FileId file, const std::uint
       attach_mutex_(front.loop, 1),
       state_changed_(front.loop) {}
 
-Task<Status> BackingFile::Attach() {
+Task<Status> BackingFile::Attach(BackingId id) {
   if (front_.connection.backing == nullptr) co_return Status();
   const Semaphore::Permit permit = co_await attach_mutex_.Acquire();
   if (is_attached()) co_return Status();
@@ -25,8 +25,10 @@ Task<Status> BackingFile::Attach() {
     KernelInode(connection->connection(), file).DiscardPages(0);
     return connection->RegisterFile(file);
   };
-  SF_CO_ASSIGN_OR_RETURN(BackingId id,
-                         co_await RunOnExecutor(access_.loop, access_.executor, register_file));
+  if (!id) {
+    SF_CO_ASSIGN_OR_RETURN(id,
+                           co_await RunOnExecutor(access_.loop, access_.executor, register_file));
+  }
   co_await kernel_size_.InflateUnknownInode();
   id_ = std::move(id);
   co_return Status();

@@ -21,7 +21,8 @@ class BackingFile {
   bool is_attached() const { return id_ != nullptr; }
   std::uint32_t id() const { return *id_; }
   // Await it before the reply to an open. Call Detach at the last close.
-  Task<Status> Attach();
+  // `id`, unless null, is from BackingConnection::RegisterFile for a new file.
+  Task<Status> Attach(BackingId id = nullptr);
   void Detach();
 
   // After that reply, its thread opens the backing inode, with a request that names no handle.

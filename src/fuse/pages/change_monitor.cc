@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRenewalDelay = 5ms;
 
 bool NeedsPoll(const FileNode& node, TimePoint now) {
+  // No server may hear of a file that has no record yet.
+  if (node.creation && !node.creation->outcome) return false;
   if (node.pages.may_be_cached()) return true;
   // Most files are open only briefly.
   if (now < node.watch.size_time + ChangeMonitor::kInterval) return false;
