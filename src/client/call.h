@@ -11,6 +11,7 @@
 #include "client/engine.h"
 #include "client/file_clock.h"
 #include "client/size/notice_waiter.h"
+#include "client/size/size_batcher.h"
 #include "client/write/staging.h"
 #include "client/write/write_batcher.h"
 #include "client/write/write_confirmer.h"
@@ -74,6 +75,7 @@ struct EngineContext {
   LatencyEstimate data_latency;  // From the start of a slice with groups until it is durable.
   LatencyEstimate parity_handshake_latency;
   NoticeWaiter notice_waiter;
+  SizeBatcher size_batcher{servers.loop()};
 };
 
 // One call in progress. Its steps retry without limit; the deadline ends them by cancellation.
@@ -98,6 +100,7 @@ class Call {
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
   std::uint64_t& hole_size() const { return file_->hole_size; }
+  std::int64_t write_time_ns() const { return file_->write_time_ns; }
   // Takes the write time that a server has logged.
   void RecordWriteTime(std::int64_t time_ns);
   std::int64_t IssueFileTime();
@@ -114,6 +117,8 @@ class Call {
   std::uint64_t& buffered_end_offset() { return buffered_end_offset_; }
   // While it is set, the call's size queries carry it as SizeRequest::append.
   std::optional<AppendAnnouncement>& announced_append() { return announced_append_; }
+  // Optional. It runs just before a size query of this call is sent through the link.
+  Function<void(ServerLink&)>& before_size_query() { return before_size_query_; }
 
   // Call it between receiving a version and using it.
   Status CheckFence() const {
@@ -162,6 +167,7 @@ class Call {
   TimePoint deadline_;
   std::uint64_t buffered_end_offset_ = 0;
   std::optional<AppendAnnouncement> announced_append_;
+  Function<void(ServerLink&)> before_size_query_;
   std::list<const ServerRequest*> requests_;
   WriteTimeCheck write_time_check_{*this};
   std::set<ServerId> notifying_servers_;

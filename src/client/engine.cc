@@ -177,6 +177,11 @@ Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint 
   co_return co_await call.Run(RunGetSize(call));
 }
 
+Task<Result<LeasedSize>> ClientEngine::LeaseSize(EngineFilePtr file, TimePoint deadline) {
+  Call call(*context_, std::move(file), "size query", deadline);
+  co_return co_await call.Run(RunLeaseSize(call));
+}
+
 Task<> ClientEngine::LoadWriteTime(EngineFilePtr file) {
   const TimePoint deadline = context_->meta.loop().Now() + client::kTimeQueryTimeout;
   std::ignore = co_await GetSize(std::move(file), deadline);

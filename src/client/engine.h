@@ -87,6 +87,15 @@ struct LeasedBytes {
   std::shared_ptr<const std::atomic<bool>> is_held;
 };
 
+// What a size query returns until `expiry`, while the file's record has `truncate_revision`.
+struct LeasedSize {
+  std::uint64_t size = 0;
+  std::uint64_t hole_size = 0;  // A lower bound.
+  std::int64_t write_time_ns = 0;
+  std::int64_t truncate_revision = 0;
+  TimePoint expiry;
+};
+
 // An offset that is valid until the file's next truncate.
 struct AppendPosition {
   std::uint64_t offset = 0;
@@ -162,6 +171,8 @@ class ClientEngine {
   // then counts as read, so the engine fetches further ahead.
   std::optional<LeasedBytes> ReadLeasedBytes(const EngineFilePtr& file, Extent extent);
   Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
+  // Returns EAGAIN unless all servers of the file grant a lease. That delays its next writes.
+  Task<Result<LeasedSize>> LeaseSize(EngineFilePtr file, TimePoint deadline);
   // Lets the FileClock of `file` observe the write times of the servers that answer promptly.
   Task<> LoadWriteTime(EngineFilePtr file);
   std::int64_t IssueFileTime(const EngineFilePtr& file) const;

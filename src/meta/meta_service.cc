@@ -137,11 +137,11 @@ class RunningService final : public MetaService {
  private:
   void RouteNamespaceCalls() {
     RouteOperation<LookupRequest>("lookup", std::bind_front(LookUpFile, std::ref(hints_)));
-    RouteOperation<ReadDirectoryRequest>("read_directory",
-                                         std::bind_front(ReadDirectory, std::ref(hints_)));
+    RouteOperation<ReadDirectoryRequest>(
+        "read_directory", std::bind_front(ReadDirectory, std::ref(hints_), std::ref(pager_)));
     Route<GetMetadataSpaceRequest>("get_metadata_space",
                                    [this](GetMetadataSpaceRequest) { return GetSpace(); });
-    RouteOperation<ListFilesRequest>("list_files", ListFiles);
+    RouteOperation<ListFilesRequest>("list_files", std::bind_front(ListFiles, std::ref(pager_)));
     RouteOperation<FileIdFloorRequest>(
         "get_file_id_floor",
         std::bind_front(GetFileIdFloor, std::cref(runner_.loop()), std::cref(guard_),
@@ -436,6 +436,7 @@ class RunningService final : public MetaService {
   EventLog events_;
   EventCompactor event_compactor_;
   PathHints hints_;
+  RangePager pager_;
   DirectoryTree tree_;
   MigrationManager migrations_{tree_};
   FileAttributes attributes_;

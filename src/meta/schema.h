@@ -66,7 +66,10 @@ inline constexpr Table kPositionPeers{"/stripeflow/position_peers/"};
 // File id of an original: ReplaceFileRequest. See StageReplacementRequest.
 inline constexpr Table kStagedReplacements{"/stripeflow/staged_replacement/"};
 
-inline constexpr Table kFiles{"/stripeflow/file/"};     // File id: FileInfo.
+inline constexpr Table kFiles{"/stripeflow/file/"};  // File id: FileInfo.
+// The first id of a range of kFileRangeSize: Marker, which each change of a record in it rewrites.
+inline constexpr Table kFileRanges{"/stripeflow/file_range/"};
+inline constexpr FileId kFileRangeSize = 4096;
 inline constexpr Table kEntries{"/stripeflow/entry/"};  // Directory id, name: EntryRecord.
 inline constexpr Table kLinks{"/stripeflow/link/"};     // File id, directory id, name: LinkRecord.
 inline constexpr Table kQuotas{"/stripeflow/quota/"};   // Uid: QuotaAmount, the limits.

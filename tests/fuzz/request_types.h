@@ -22,6 +22,7 @@
 #include "protocol/query_messages.h"
 #include "protocol/relay_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/size_batch_messages.h"
 #include "protocol/size_watch_messages.h"
 #include "protocol/status_messages.h"
 
@@ -30,11 +31,11 @@ namespace stripeflow::fuzz {
 // Every message that a storage server accepts.
 using ServerRequests =
     std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest,
-               SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest,
-               ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
-               OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
-               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
+               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, SizeBatchRequest,
+               ChangeRequest, SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest,
+               StatusRequest, ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest,
+               ReconcileRequest, OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest,
+               BuildGroupRequest, FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
                ListStoredFilesRequest, UpdateMigrationRequest, ListMigrationsRequest, DamageRequest,
                DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
                PinRequest, PeerPositionRequest, RefreshViewRequest, RunPassRequest, PurgeRequest,

@@ -10,6 +10,7 @@
 #include "client/write/mark_writer.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/placement.h"
+#include "protocol/query_messages.h"
 #include "protocol/shard_map.h"
 
 namespace stripeflow::client {
@@ -21,12 +22,25 @@ std::int64_t GetLatestTime(const Call& call) {
   return call.file_clock().GetLatestTime(call.engine().meta.clock());
 }
 
-Task<Result<SizeReply>> FetchSize(Call& call, ServerId server, Revision min_revision,
-                                  bool allows_provisional) {
-  SizeRequest request{call.file(), min_revision, allows_provisional, call.announced_append()};
-  if (!call.write_time_check().is_querying()) request.client_time_ns = GetLatestTime(call);
-  SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
-                         co_await CallServer(call, server, "size query", request));
+// The caller may report the file's time, so each server must have been told of one as late.
+bool CoversLatestTime(const Call& call, std::int64_t sent_time_ns, TimePoint send_time) {
+  const Duration lead(GetLatestTime(call) - sent_time_ns);
+  return lead <= call.loop().Now() - send_time + kFileTimeTolerance;
+}
+
+// With `is_batched`, the server is not expected to wait.
+Task<Result<SizeBatchReply::Entry>> FetchSize(Call& call, ServerId server,
+                                              SizeBatchRequest::Entry request, bool is_batched) {
+  request.query.append = call.announced_append();
+  if (!call.write_time_check().is_querying()) request.query.client_time_ns = GetLatestTime(call);
+  SizeBatchReply::Entry entry;
+  if (is_batched && !request.query.append) {
+    SF_CO_ASSIGN_OR_RETURN(entry, co_await call.engine().size_batcher.Fetch(call, server, request));
+  } else {
+    SF_CO_ASSIGN_OR_RETURN(entry.size,
+                           co_await CallServer(call, server, "size query", request.query));
+  }
+  const SizeReply& reply = *entry.size;
   if (reply.size > kMaxFileSize) {
     co_return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
   }
@@ -34,16 +48,19 @@ Task<Result<SizeReply>> FetchSize(Call& call, ServerId server, Revision min_revi
   call.known_size().Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);
   call.RecordWriteTime(reply.write_time_ns);
   call.buffered_end_offset() = std::max(call.buffered_end_offset(), reply.buffered_end_offset);
-  co_return reply;
+  co_return entry;
 }
 
 // Repeats the request while the server's answer is older than a truncate that this client knows.
-Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allows_provisional) {
+Task<Result<SizeBatchReply::Entry>> FetchCurrentSize(Call& call, ServerId server,
+                                                     bool allows_provisional,
+                                                     bool requests_lease = false) {
   for (int lag_count = 0;; ++lag_count) {
-    const Revision min_revision = call.known_size().truncate_revision;
-    SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
-                           co_await FetchSize(call, server, min_revision, allows_provisional));
-    if (reply.truncate_revision >= min_revision) co_return reply;
+    const SizeRequest query{call.file(), call.known_size().truncate_revision, allows_provisional};
+    const SizeBatchRequest::Entry request{query, requests_lease};
+    SF_CO_ASSIGN_OR_RETURN(const SizeBatchReply::Entry entry,
+                           co_await FetchSize(call, server, request, /*is_batched=*/true));
+    if (entry.size->truncate_revision >= query.min_revision) co_return entry;
     co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
   }
 }
@@ -51,10 +68,12 @@ Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allow
 // One question to every server of the set. The replies are merged into the call's known size.
 class SizeRound {
  public:
-  SizeRound(Call& call, std::uint64_t sufficient_size, bool allows_provisional)
+  SizeRound(Call& call, std::uint64_t sufficient_size, bool allows_provisional,
+            bool requests_leases = false)
       : call_(call),
         sufficient_size_(sufficient_size),
         allows_provisional_(allows_provisional),
+        requests_leases_(requests_leases),
         pending_servers_(call.layout().servers),
         data_sizes_(pending_servers_.size(), kMaxFileSize),
         spare_count_(call.has_parity() ? 1 : 0),
@@ -65,6 +84,8 @@ class SizeRound {
   bool NeedsFinalReplies() const {
     return has_provisional_reply_ && reply_count_ < data_sizes_.size();
   }
+
+  bool HasAllLeases() const { return lease_count_ == data_sizes_.size(); }
 
   // Returns false if a truncate or a rebuild made some of the replies obsolete, if the only server
   // with the largest size has failed, or if NeedsFinalReplies.
@@ -171,19 +192,22 @@ class SizeRound {
 
   Task<> Query(std::size_t server_index) {
     const ServerId server = call_.layout().servers[server_index];
-    const Result<SizeReply> reply = co_await FetchCurrentSize(call_, server, allows_provisional_);
+    const Result<SizeBatchReply::Entry> entry =
+        co_await FetchCurrentSize(call_, server, allows_provisional_, requests_leases_);
     std::erase(pending_servers_, server);
-    if (reply.ok()) {
+    if (entry.ok()) {
+      const std::optional<SizeReply>& reply = entry->size;
       ++reply_count_;
+      if (entry->is_leased) ++lease_count_;
       reported_sizes_.AddReply(server, *reply);
       has_provisional_reply_ |= reply->is_provisional;
       min_revision_ = std::min(min_revision_, reply->truncate_revision);
       data_sizes_[server_index] = reply->data_size.value_or(kMaxFileSize);
       if (reply->is_damaged) damaged_server_ = server;
-    } else if (reply.status().code() == EIO && spare_count_ > 0) {
+    } else if (entry.status().code() == EIO && spare_count_ > 0) {
       --spare_count_;
     } else if (error_.ok()) {
-      error_ = reply.status();
+      error_ = entry.status();
     }
     if (CanFinish()) changed_.NotifyAll();
   }
@@ -191,6 +215,8 @@ class SizeRound {
   Call& call_;
   std::uint64_t sufficient_size_;
   bool allows_provisional_;
+  bool requests_leases_;
+  std::size_t lease_count_ = 0;
   bool has_provisional_reply_ = false;
   // A reply may lack the marks that the rebuild of a skipped shard has copied since.
   bool may_precede_rebuild_ = false;
@@ -250,8 +276,10 @@ Task<Status> CheckTruncateNotLost(Call& call, Revision revision) {
 // only with a server's reply.
 Task<Status> WaitForTruncate(Call& call, ServerId server, Revision revision, bool& is_found) {
   for (int lag_count = 0;; ++lag_count) {
-    SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
-                           co_await FetchSize(call, server, revision, /*allows_provisional=*/true));
+    const SizeBatchRequest::Entry request{{call.file(), revision, /*allows_provisional=*/true}};
+    SF_CO_ASSIGN_OR_RETURN(const SizeBatchReply::Entry entry,
+                           co_await FetchSize(call, server, request, /*is_batched=*/false));
+    const SizeReply& reply = *entry.size;
     is_found |= reply.truncate_revision == revision;
     if (reply.truncate_revision >= revision) co_return Status();
     SF_CO_RETURN_IF_ERROR(co_await CheckTruncateNotLost(call, revision));
@@ -274,23 +302,36 @@ Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size) {
 
 Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
   call.known_size().Merge(revision, 0);
-  const Result<SizeReply> reply =
+  const Result<SizeBatchReply::Entry> reply =
       co_await FetchCurrentSize(call, server, /*allows_provisional=*/true);
   co_return reply.status();
 }
 
 Task<Result<std::uint64_t>> RunGetSize(Call& call) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
-  // The caller may report the file's time, so each server must have been told of one as late.
   for (;;) {
     const TimePoint start_time = call.loop().Now();
     const std::int64_t sent_time_ns = GetLatestTime(call);
     SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
-    const Duration lead = Duration(GetLatestTime(call) - sent_time_ns);
-    if (lead > call.loop().Now() - start_time + kFileTimeTolerance) continue;
+    if (!CoversLatestTime(call, sent_time_ns, start_time)) continue;
     call.file_clock().RecordLoad(FileClock::kServers, start_time);
     co_return known.size;
   }
+}
+
+Task<Result<LeasedSize>> RunLeaseSize(Call& call) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const TimePoint start_time = call.loop().Now();
+  const std::int64_t sent_time_ns = GetLatestTime(call);
+  SizeRound round(call, kExactSize, /*allows_provisional=*/true, /*requests_leases=*/true);
+  SF_CO_ASSIGN_OR_RETURN(const bool is_consistent, co_await round.Run());
+  if (!is_consistent || !round.HasAllLeases() || !CoversLatestTime(call, sent_time_ns, start_time))
+    co_return Status(EAGAIN, "the size is not leased");
+  co_return LeasedSize{.size = call.known_size().size,
+                       .hole_size = call.hole_size(),
+                       .write_time_ns = call.write_time_ns(),
+                       .truncate_revision = call.known_size().truncate_revision,
+                       .expiry = start_time + kReadLeaseTerm};
 }
 
 Task<Result<AppendPosition>> RunGetEndPosition(Call& call) {

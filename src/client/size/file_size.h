@@ -17,6 +17,7 @@ Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size);
 Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision);
 
 Task<Result<std::uint64_t>> RunGetSize(Call& call);
+Task<Result<LeasedSize>> RunLeaseSize(Call& call);
 Task<Result<AppendPosition>> RunGetEndPosition(Call& call);
 Task<Status> RunTruncate(Call& call, std::uint64_t size, std::uint32_t uid);
 Task<Status> RunExtend(Call& call, std::uint64_t size);

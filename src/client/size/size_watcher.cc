@@ -31,10 +31,9 @@ Task<Result<std::uint64_t>> SizeWatcher::RunWatchSize(Call& call) {
   const WatchSize message{call.file(),
                           {call.known_size().truncate_revision, call.known_size().size}};
   // Each server receives the watch before the query, so a change shows in one of them.
-  for (const ServerId server : call.layout().servers) {
-    if (handler_ && call.servers().GetLink(server).CheckResponsive())
-      GetStream(call, server).SendWatch(message);
-  }
+  call.before_size_query() = [this, &call, message](ServerLink& link) {
+    if (handler_) GetStream(call, link.id()).SendWatch(message);
+  };
   co_return co_await RunGetSize(call);
 }
 

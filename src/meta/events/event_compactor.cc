@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "meta/key_value/range_pager.h"
+
 namespace stripeflow::meta {
 namespace {
 
@@ -72,8 +74,10 @@ Task<Result<std::size_t>> EventCompactor::CompactThrough(Revision horizon) {
   SF_CO_RETURN_IF_ERROR(co_await raise);
   EventFilter filter;
   KeyRange range{kEvents.GetKey(0), kEvents.GetKey(horizon + 1), kPageEventCount};
+  RangePager pager;
   for (bool has_more = true; has_more;) {
-    SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(runner_.store(), range));
+    SF_CO_ASSIGN_OR_RETURN(const auto read, co_await pager.ReadPage(runner_.store(), range));
+    const RangeResult& page = read.ranges[0];
     for (const KeyValue& entry : page.entries) {
       SF_CO_ASSIGN_OR_RETURN(const EventRecord event, DecodeValue<EventRecord>(entry));
       filter.AddEvent(entry.key, event);

@@ -12,6 +12,11 @@ constexpr Duration kRevocationTime = LeasedStore::kTerm * 5 / 4;
 // Bounds the share of the time for which a service's lease delays the writes of the others.
 constexpr Duration kDelayAfterRevocation = 10s;
 constexpr Duration kDelayAfterFailure = 250ms;
+// A lease is shared only after this time without a mutation, and so long after its last revocation.
+constexpr Duration kIdleTimeBeforeSharing = 2 * kRevocationTime;
+constexpr Duration kDelayAfterSharing = 1s;
+
+using State = CacheLease::State;
 
 bool WritesNamespace(const Transaction& transaction) {
   return std::ranges::any_of(transaction.deletions, IsNamespaceRange) ||
@@ -29,7 +34,7 @@ Task<Result<TransactionResult>> LeasedStore::Execute(Transaction transaction) {
 
 Task<Result<TransactionResult>> LeasedStore::Read(Transaction transaction) {
   const TimePoint start_time = loop_.Now();
-  if (held_revision_ != 0 && start_time < expiry_) {
+  if (GetCacheRevision() != 0 && start_time < expiry_) {
     if (auto values = cache_.Find(transaction.reads)) {
       TransactionResult result = latest_result_;
       result.ranges = std::move(*values);
@@ -37,7 +42,7 @@ Task<Result<TransactionResult>> LeasedStore::Read(Transaction transaction) {
     }
   }
   const std::vector<KeyRange> reads = transaction.reads;
-  const Revision held_revision = held_revision_;
+  const Revision cache_revision = GetCacheRevision();
   const std::uint64_t eviction_count = cache_.eviction_count();
   transaction.reads.push_back({kCacheLeaseKey});
   Result<TransactionResult> result = co_await store_.Execute(std::move(transaction));
@@ -50,14 +55,56 @@ Task<Result<TransactionResult>> LeasedStore::Read(Transaction transaction) {
   SF_CO_ASSIGN_OR_RETURN(const auto lease, DecodeStored<CacheLease>(result->ranges.back()));
   result->ranges.pop_back();
   NoteLeaseKey(lease, result->revision);
-  if (lease.revision == held_revision && ExtendLease(*result, held_revision, start_time)) {
+  if (lease.revision == cache_revision && ExtendLease(*result, cache_revision, start_time)) {
     cache_.AddReadResult(reads, *result, eviction_count);
-  } else if (IsLeaseAvailable() && std::ranges::any_of(reads, IsNamespaceRange) &&
-             ++uncached_read_count_ >= kReadCountBeforeAcquisition &&
-             loop_.Now() >= next_acquisition_time_ && acquisition_.size() == 0) {
-    acquisition_.Spawn(AcquireLease());
+  } else if (GetCacheRevision() == 0 && lease.value.state == State::kShared &&
+             lease.revision == observed_lease_.revision) {
+    AdoptSharedLease(*result, start_time);
+  } else if (GetCacheRevision() == 0 && std::ranges::any_of(reads, IsNamespaceRange)) {
+    NoteUncachedRead();
   }
   co_return result;
+}
+
+void LeasedStore::NoteUncachedRead() {
+  if (++uncached_read_count_ < kReadCountBeforeAcquisition || acquisition_.size() != 0) return;
+  if (IsLeaseAvailable() && loop_.Now() >= next_acquisition_time_) {
+    acquisition_.Spawn(AcquireLease());
+  } else if (loop_.Now() >= next_sharing_time_ && sharing_.size() == 0) {
+    sharing_.Spawn(ShareLeaseIfIdle());
+  }
+}
+
+Task<> LeasedStore::ShareLeaseIfIdle() {
+  const Result<Stored<Marker>> mutation = co_await ReadValue<Marker>(store_, kLastMutationKey);
+  const std::size_t read_count = uncached_read_count_;
+  co_await SleepFor(loop_, kIdleTimeBeforeSharing);
+  // The reads of a command that has ended would gain nothing.
+  if (!mutation.ok() || uncached_read_count_ <= read_count) co_return;
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (GetCacheRevision() != 0 || observed_lease_.value.state == State::kShared) co_return;
+  const Transaction write{.comparisons = {{kCacheLeaseKey, observed_lease_.revision},
+                                          {kLastMutationKey, mutation->revision}},
+                          .puts = {{kCacheLeaseKey, EncodeValue(CacheLease{State::kShared})}}};
+  const Result<TransactionResult> result = co_await store_.Execute(write);
+  if (result.ok() && result->is_applied) {
+    NoteLeaseKey({{State::kShared}, result->revision}, result->revision);
+  } else {
+    next_sharing_time_ = loop_.Now() + kDelayAfterFailure;
+  }
+}
+
+void LeasedStore::AdoptSharedLease(const TransactionResult& result, TimePoint start_time) {
+  cache_.Clear();
+  shared_revision_ = observed_lease_.revision;
+  latest_result_ = {.is_applied = true, .revision = result.revision, .term = result.term};
+  expiry_ = start_time + kTerm;
+}
+
+void LeasedStore::DropSharedLease() {
+  if (shared_revision_ == 0) return;
+  DropLease(Duration::zero());
+  next_sharing_time_ = loop_.Now() + kDelayAfterSharing;
 }
 
 Task<Result<TransactionResult>> LeasedStore::Write(Transaction transaction) {
@@ -85,7 +132,7 @@ Task<Result<TransactionResult>> LeasedStore::Write(Transaction transaction) {
 
 bool LeasedStore::ExtendLease(const TransactionResult& result, Revision lease_revision,
                               TimePoint start_time) {
-  if (held_revision_ == 0 || lease_revision != held_revision_) return false;
+  if (lease_revision == 0 || lease_revision != GetCacheRevision()) return false;
   if (result.term != latest_result_.term) {
     DropLease(kDelayAfterFailure);
     return false;
@@ -97,6 +144,7 @@ bool LeasedStore::ExtendLease(const TransactionResult& result, Revision lease_re
 
 void LeasedStore::DropLease(Duration retry_delay) {
   if (held_revision_ != 0) dropped_revision_ = std::exchange(held_revision_, 0);
+  shared_revision_ = 0;
   cache_.Clear();
   uncached_read_count_ = 0;
   next_acquisition_time_ = std::max(next_acquisition_time_, loop_.Now() + retry_delay);
@@ -107,8 +155,9 @@ void LeasedStore::NoteLeaseKey(const Stored<CacheLease>& lease, Revision store_r
   const Revision own_revision = held_revision_ != 0 ? held_revision_ : dropped_revision_;
   if (own_revision != 0 && observed_lease_.revision == own_revision &&
       lease.revision != own_revision) {
-    DropLease(kDelayAfterRevocation);
+    DropLease(lease.value.state == State::kShared ? Duration::zero() : kDelayAfterRevocation);
   }
+  if (lease.revision != shared_revision_) DropSharedLease();
   observed_lease_ = lease;
   observation_revision_ = store_revision;
 }
@@ -136,9 +185,10 @@ Task<Status> LeasedStore::RemoveUnheldLease() {
   Revision revision = observed_lease_.revision;
   if (held_revision_ != 0 || revision == 0) co_return Status();
   const bool is_own = revision == dropped_revision_;
-  if (!is_own && !observed_lease_.value.is_revoked) {
-    const Transaction revocation{.comparisons = {{kCacheLeaseKey, revision}},
-                                 .puts = {{kCacheLeaseKey, EncodeValue(CacheLease{true})}}};
+  if (!is_own && observed_lease_.value.state != State::kRevoked) {
+    const Transaction revocation{
+        .comparisons = {{kCacheLeaseKey, revision}},
+        .puts = {{kCacheLeaseKey, EncodeValue(CacheLease{State::kRevoked})}}};
     SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(revocation));
     if (!result.is_applied) co_return Status();
     revision = result.revision;

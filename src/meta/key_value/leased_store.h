@@ -7,10 +7,14 @@ namespace stripeflow::meta {
 
 inline constexpr const char* kCacheLeaseKey = "/stripeflow/cache_lease";
 
-// Its holder is the service whose write has the key's revision.
 struct CacheLease {
-  bool is_revoked = false;
-  SF_FIELDS(is_revoked)
+  enum class State : std::uint8_t {
+    kExclusive,  // Its holder is the service whose write has the key's revision.
+    kRevoked,
+    kShared,  // Every service that has read it is a holder, and none can write.
+  };
+  State state = State::kExclusive;
+  SF_FIELDS(state)
 };
 
 // Answers reads of namespace keys from memory while this service holds the cache lease.
@@ -18,7 +22,8 @@ struct CacheLease {
 // Every write of such a key compares kCacheLeaseKey: with the revision of its own service's lease,
 // or with 0. So only the holder can write while the key exists. Another service first revokes the
 // lease, and deletes the key kTerm later. A transaction that finds the key unchanged extends the
-// lease to kTerm after its own start. See journal/metadata-cache.md.
+// lease to kTerm after its own start. While nobody writes, any service may share the
+// lease. See specs/cache_lease.pml and journal/metadata-cache.md.
 class LeasedStore final : public KeyValueStore {
  public:
   static constexpr Duration kTerm = 20ms;
@@ -40,7 +45,14 @@ class LeasedStore final : public KeyValueStore {
     return held_revision_ == 0 &&
            (!observed_lease_.exists() || observed_lease_.revision == dropped_revision_);
   }
+  Revision GetCacheRevision() const {
+    return held_revision_ != 0 ? held_revision_ : shared_revision_;
+  }
+  void AdoptSharedLease(const TransactionResult& result, TimePoint start_time);
+  void DropSharedLease();
+  void NoteUncachedRead();
   Task<> AcquireLease();
+  Task<> ShareLeaseIfIdle();
   Task<Status> RemoveUnheldLease();
 
   EventLoop& loop_;
@@ -49,6 +61,7 @@ class LeasedStore final : public KeyValueStore {
 
   Revision held_revision_ = 0;  // Of the key, or 0 if this service does not hold the lease.
   Revision dropped_revision_ = 0;
+  Revision shared_revision_ = 0;  // The same for a shared lease. At most one of the two is set.
   TimePoint expiry_;
   TransactionResult latest_result_;  // Under the lease, without its ranges.
 
@@ -56,8 +69,10 @@ class LeasedStore final : public KeyValueStore {
   Revision observation_revision_ = 0;
   std::size_t uncached_read_count_ = 0;
   TimePoint next_acquisition_time_;
+  TimePoint next_sharing_time_;
   Semaphore mutex_;  // Of the writes of the key.
   TaskScope acquisition_;
+  TaskScope sharing_;
 };
 
 }  // namespace stripeflow::meta

@@ -1,10 +1,23 @@
 #include "meta/key_value/operation.h"
 
+#include <set>
+
 namespace stripeflow::meta {
 namespace {
 
 constexpr Duration kConflictTimeout = 5s;
 constexpr std::size_t kImmediateRetryCount = 2;
+
+std::set<FileId> ListChangedFileRanges(const Transaction& transaction) {
+  std::set<FileId> first_ids;
+  const auto add_key = [&](const std::string& key) {
+    if (key.starts_with(kFiles.prefix))
+      first_ids.insert(kFiles.ParseId(key) / kFileRangeSize * kFileRangeSize);
+  };
+  for (const Put& put : transaction.puts) add_key(put.key);
+  for (const KeyRange& deletion : transaction.deletions) add_key(deletion.key);
+  return first_ids;
+}
 
 }  // namespace
 
@@ -22,6 +35,8 @@ Task<Status> WhenAllSucceed(std::vector<Task<Status>> tasks) {
 }
 
 Task<Result<Revision>> Operation::Commit() {
+  for (const FileId first_id : ListChangedFileRanges(transaction_))
+    Write(kFileRanges.GetKey(first_id), Marker());
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result,
                          co_await store_.Execute(std::move(transaction_)));
   if (!result.is_applied) co_return MakeConflictError();

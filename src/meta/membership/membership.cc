@@ -341,8 +341,10 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
                          co_await operation.Read<ShardRecord>(kShards.GetKey(request.server)));
   ShardState& state = shard.value.state;
   // No file is placed on the server while its watched record says that it is draining.
+  RangePager pager;
   for (FileListCursor cursor({.server = request.server}); cursor.has_more();) {
-    SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await ListFiles(operation, cursor.request()));
+    SF_CO_ASSIGN_OR_RETURN(const FilePage page,
+                           co_await ListFiles(pager, operation, cursor.request()));
     if (!page.files.empty() && state.is_evacuating && state.is_rebuilt &&
         state.acting_owner != kNoServer) {
       state.is_retired = true;

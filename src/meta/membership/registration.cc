@@ -130,8 +130,10 @@ Task<Status> CheckLossIsCovered(Operation& operation, ViewCache& views, ServerId
            !IsLossCoveredInAllFiles(*view, peer.id, server);
   };
   if (std::ranges::none_of(view->servers, is_second_loss)) co_return Status();
+  RangePager pager;
   for (FileListCursor cursor({.server = server}); cursor.has_more();) {
-    SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await ListFiles(operation, cursor.request()));
+    SF_CO_ASSIGN_OR_RETURN(const FilePage page,
+                           co_await ListFiles(pager, operation, cursor.request()));
     for (const ListedFile& file : page.files) {
       SF_CO_RETURN_IF_ERROR(CheckFileSurvives(*view, file, server));
     }

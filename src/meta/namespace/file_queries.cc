@@ -71,7 +71,7 @@ Task<Result<FileInfo>> LookUpFile(PathHints& hints, Operation& operation,
   co_return file;
 }
 
-Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, Operation& operation,
+Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, RangePager& pager, Operation& operation,
                                           const ReadDirectoryRequest& request) {
   if (request.after_name.size() > kMaxNameSize) co_return MakePathError(ENAMETOOLONG, request.path);
   SF_CO_RETURN_IF_ERROR(co_await PrefetchPath(operation, hints, request.path));
@@ -82,7 +82,8 @@ Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, Operation& operation
   if (file.type != FileType::kDirectory) co_return MakePathError(ENOTDIR, request.path);
   KeyRange range = kEntries.GetChildRange(file.id, kPageEntryCount);
   range.key = GetNextKey(kEntries.GetKey(file.id, request.after_name));
-  SF_CO_ASSIGN_OR_RETURN(const RangeResult result, co_await ReadRange(operation.store(), range));
+  SF_CO_ASSIGN_OR_RETURN(const auto read, co_await pager.ReadPage(operation.store(), range));
+  const RangeResult& result = read.ranges[0];
   DirectoryPage page{.directory = file.id, .parent = file.parent, .has_more = result.has_more};
   for (const KeyValue& entry : result.entries) {
     SF_CO_ASSIGN_OR_RETURN(const EntryRecord record, DecodeValue<EntryRecord>(entry));
@@ -92,9 +93,11 @@ Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, Operation& operation
   co_return page;
 }
 
-Task<Result<FilePage>> ListFiles(Operation& operation, const ListFilesRequest& request) {
+Task<Result<FilePage>> ListFiles(RangePager& pager, Operation& operation,
+                                 const ListFilesRequest& request) {
   const KeyRange range = kFiles.GetRange(request.first_id, kPageEntryCount);
-  SF_CO_ASSIGN_OR_RETURN(const RangeResult result, co_await ReadRange(operation.store(), range));
+  SF_CO_ASSIGN_OR_RETURN(const auto read, co_await pager.ReadPage(operation.store(), range));
+  const RangeResult& result = read.ranges[0];
   SF_CO_ASSIGN_OR_RETURN(const auto next_file_id,
                          co_await ReadValue<FileId>(operation.store(), kNextFileIdKey));
   FilePage page{.id_limit = next_file_id.value};

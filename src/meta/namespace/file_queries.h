@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/key_value/operation.h"
+#include "meta/key_value/range_pager.h"
 #include "meta/namespace/path_hints.h"
 
 // The calls that only read the namespace.
@@ -8,9 +9,10 @@ namespace stripeflow::meta {
 
 Task<Result<FileInfo>> LookUpFile(PathHints& hints, Operation& operation,
                                   const LookupRequest& request);
-Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, Operation& operation,
+Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, RangePager& pager, Operation& operation,
                                           const ReadDirectoryRequest& request);
-Task<Result<FilePage>> ListFiles(Operation& operation, const ListFilesRequest& request);
+Task<Result<FilePage>> ListFiles(RangePager& pager, Operation& operation,
+                                 const ListFilesRequest& request);
 Task<Result<FilePage>> GetLayouts(Operation& operation, const GetLayoutsRequest& request);
 
 // Fills in the times of a directory, which are stored apart from its record.

@@ -12,11 +12,10 @@ Task<Status> RequestExpiry::ExpireNextSlice() {
       kRequests.GetRange(next_slice_index_ * kSliceIdCount, kMaxTransactionOperationCount / 2);
   next_slice_index_ = (next_slice_index_ + 1) % kSliceCount;
   if (next_slice_index_ != 0) slice.end = kRequests.GetKey(next_slice_index_ * kSliceIdCount);
-  Transaction read{.reads = {std::move(slice), {kRequestEpochKey}}};
   while (true) {
-    SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
+    SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await pager_.ReadPage(store_, slice));
     const RangeResult& page = result.ranges[0];
-    SF_CO_ASSIGN_OR_RETURN(const auto epoch, DecodeStored<Marker>(result.ranges[1]));
+    SF_CO_ASSIGN_OR_RETURN(const auto epoch, co_await ReadValue<Marker>(store_, kRequestEpochKey));
     Transaction deletion;
     for (const KeyValue& entry : page.entries) {
       if (entry.revision > expired_revision_) continue;
@@ -32,9 +31,9 @@ Task<Status> RequestExpiry::ExpireNextSlice() {
     // A client's outcomes are in the order of their age, so a page without an expired one ends its
     // part of this step.
     if (page.has_more && !deletion.has_writes()) {
-      read.reads[0].key = kRequests.GetChildRange(kRequests.ParseId(page.entries.back().key)).end;
+      slice.key = kRequests.GetChildRange(kRequests.ParseId(page.entries.back().key)).end;
     } else if (page.has_more) {
-      read.reads[0].key = GetNextKey(page.entries.back().key);
+      slice.key = GetNextKey(page.entries.back().key);
     } else {
       samples_.push_back({clock_.Now(), result.revision});
       co_return Status();

@@ -3,12 +3,12 @@
 #include <deque>
 
 #include "meta/key_value/operation.h"
+#include "meta/key_value/range_pager.h"
 
 namespace stripeflow::meta {
 
 // Deletes the stored outcomes of mutations that no client repeats any more, and ends their
-// RequestId::epoch. etcd visits every key
-// of a range for each page of it, so one step covers only a slice of the client ids.
+// RequestId::epoch. One step covers a slice of the client ids.
 class RequestExpiry {
  public:
   static constexpr Duration kMinRetentionTime = kMaxMutationRetryTime + 1min;
@@ -27,6 +27,7 @@ class RequestExpiry {
 
   const Clock& clock_;
   KeyValueStore& store_;
+  RangePager pager_;
   std::size_t next_slice_index_ = 0;
   std::deque<RevisionSample> samples_;  // Those of the last kMinRetentionTime.
   Revision expired_revision_ = 0;

@@ -97,18 +97,18 @@ Task<Result<QuotaManager::LimitTable>> QuotaManager::ReadLimits(UsageCounter::Su
   co_return limits;
 }
 
-Task<Result<std::uint64_t>> QuotaManager::QuerySize(const FileInfo& file) {
+Task<Result<std::uint64_t>> QuotaManager::QuerySize(const UsageCounter::Record& file) {
   SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr handle,
-                         ClientEngine::OpenFile({file.id, file.layout}));
+                         ClientEngine::OpenFile({file.id, *file.layout}));
   co_return co_await engine_.GetSize(handle, runner_.loop().Now() + kSizeTimeout);
 }
 
 Task<Result<std::vector<TimePoint>>> QuotaManager::QueryChanges(
-    ServerId server, const std::vector<const FileInfo*>& files) {
+    ServerId server, const std::vector<const UsageCounter::Record*>& files) {
   SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr handle,
-                         ClientEngine::OpenFile({files[0]->id, files[0]->layout}));
+                         ClientEngine::OpenFile({files[0]->id, *files[0]->layout}));
   std::vector<FileId> ids(files.size());
-  std::ranges::transform(files, ids.begin(), &FileInfo::id);
+  std::ranges::transform(files, ids.begin(), &UsageCounter::Record::id);
   const TimePoint deadline = runner_.loop().Now() + kSizeTimeout;
   SF_CO_ASSIGN_OR_RETURN(const std::vector<FileChange> changes,
                          co_await engine_.GetChanges(handle, server, std::move(ids), deadline));

@@ -21,9 +21,9 @@ class QuotaManager {
 
   // Returns the stored limits of `subject`, and the default ones.
   Task<Result<LimitTable>> ReadLimits(UsageCounter::Subject subject);
-  Task<Result<std::uint64_t>> QuerySize(const FileInfo& file);
-  Task<Result<std::vector<TimePoint>>> QueryChanges(ServerId server,
-                                                    const std::vector<const FileInfo*>& files);
+  Task<Result<std::uint64_t>> QuerySize(const UsageCounter::Record& file);
+  Task<Result<std::vector<TimePoint>>> QueryChanges(
+      ServerId server, const std::vector<const UsageCounter::Record*>& files);
 
   OperationRunner& runner_;
   MetaClient meta_;

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/task_group.h"
+#include "protocol/query_messages.h"
 
 namespace stripeflow::meta {
 namespace {
 
-constexpr std::uint32_t kPageEntryCount = 2048;
+static_assert(kFileRangeSize <= kMaxChangeFileCount);
+
 constexpr std::size_t kMaxQueryCount = 256;
 // Scans take at most a fifth of the time, unless they are that slow.
 constexpr int kIdleFactor = 4;
@@ -72,25 +74,16 @@ Task<> UsageCounter::RunScans() {
 }
 
 Task<Status> UsageCounter::ScanFiles(Scan& scan) {
-  std::set<FileId> page_starts;
-  std::uint64_t file_count = 0;
-  for (FileId first_id = 0;;) {
-    KeyRange range = kFiles.GetRange(first_id, kPageEntryCount);
-    const auto next_start = page_starts_.upper_bound(first_id);
-    if (next_start != page_starts_.end()) range.end = kFiles.GetKey(*next_start);
-    SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(store_, range));
-    for (const KeyValue& entry : page.entries) {
-      const FileId id = kFiles.ParseId(entry.key);
-      if (++file_count % kPageEntryCount == 0) page_starts.insert(id);
-      ForgetFiles(std::exchange(first_id, id + 1), id);
-    }
-    SF_CO_RETURN_IF_ERROR(co_await CountPage(scan, page.entries));
-    if (page.has_more) continue;
-    const FileId end_id = next_start == page_starts_.end() ? UINT64_MAX : *next_start;
-    ForgetFiles(std::exchange(first_id, end_id), end_id);
-    if (end_id == UINT64_MAX) break;
+  SF_CO_RETURN_IF_ERROR(co_await records_.Update(scan.subjects));
+  FileId first_id = 0;
+  for (const auto& entry : records_.ranges()) {
+    for (const Record& record : entry.second.records)
+      ForgetFiles(std::exchange(first_id, record.id + 1), record.id);
+    SF_CO_RETURN_IF_ERROR(co_await CountPage(scan, entry.second.records));
+    // A range without a size query would not let other calls run.
+    co_await SleepFor(loop_, Duration::zero());
   }
-  page_starts_ = std::move(page_starts);
+  ForgetFiles(first_id, UINT64_MAX);
   co_return Status();
 }
 
@@ -98,22 +91,20 @@ void UsageCounter::ForgetFiles(FileId first_id, FileId end_id) {
   sizes_.erase(sizes_.lower_bound(first_id), sizes_.lower_bound(end_id));
 }
 
-Task<Status> UsageCounter::CountPage(Scan& scan, const std::vector<KeyValue>& entries) {
-  std::vector<std::pair<FileInfo, Revision>> files;
-  for (const KeyValue& entry : entries) {
-    SF_CO_ASSIGN_OR_RETURN(FileInfo file, DecodeValue<FileInfo>(entry));
-    if (scan.grown_files.contains(file.id)) sizes_[file.id].revision = 0;
-    if (scan.subjects.contains(file.uid) || scan.subjects.contains(std::nullopt)) {
-      files.emplace_back(std::move(file), entry.revision);
-    }
+Task<Status> UsageCounter::CountPage(Scan& scan, const std::vector<Record>& records) {
+  std::vector<const Record*> files;
+  for (const Record& record : records) {
+    if (scan.grown_files.contains(record.id)) sizes_[record.id].revision = 0;
+    if (!scan.subjects.contains(record.uid) && !scan.subjects.contains(std::nullopt)) continue;
+    files.push_back(&record);
   }
   // A write changes no record, so only the servers know which cached sizes are current.
-  std::map<ServerId, std::vector<const FileInfo*>> cached_files_by_server;
-  for (const auto& [file, revision] : files) {
-    const auto cached = sizes_.find(file.id);
-    if (cached == sizes_.end() || cached->second.revision != revision) continue;
-    for (const ServerId server : file.layout.servers) {
-      if (!scan.silent_servers.contains(server)) cached_files_by_server[server].push_back(&file);
+  std::map<ServerId, std::vector<const Record*>> cached_files_by_server;
+  for (const Record* file : files) {
+    const auto cached = sizes_.find(file->id);
+    if (cached == sizes_.end() || cached->second.revision != file->revision) continue;
+    for (const ServerId server : file->layout->servers) {
+      if (!scan.silent_servers.contains(server)) cached_files_by_server[server].push_back(file);
     }
   }
   TaskGroup queries(loop_);
@@ -121,15 +112,15 @@ Task<Status> UsageCounter::CountPage(Scan& scan, const std::vector<KeyValue>& en
     queries.Spawn(InvalidateChangedSizes(scan, server, cached_files));
   }
   SF_CO_RETURN_IF_ERROR(co_await queries.Wait());
-  for (const auto& [file, revision] : files) {
+  for (const Record* file : files) {
     SF_CO_RETURN_IF_ERROR(co_await queries.Wait(kMaxQueryCount - 1));
-    queries.Spawn(CountFile(scan, file, revision));
+    queries.Spawn(CountFile(scan, *file));
   }
   co_return co_await queries.Wait();
 }
 
 Task<Status> UsageCounter::InvalidateChangedSizes(Scan& scan, ServerId server,
-                                                  const std::vector<const FileInfo*>& files) {
+                                                  const std::vector<const Record*>& files) {
   const Result<std::vector<TimePoint>> change_times = co_await query_changes_(server, files);
   if (!change_times.ok()) {
     scan.silent_servers.insert(server);
@@ -152,20 +143,20 @@ Task<Result<bool>> UsageCounter::WaitForRelease(FileId file) {
   co_return false;
 }
 
-Task<Status> UsageCounter::CountFile(Scan& scan, const FileInfo& file, Revision revision) {
+Task<Status> UsageCounter::CountFile(Scan& scan, const Record& file) {
   QuotaAmount amount{.file_count = 1};
-  if (file.type == FileType::kRegular) {
+  if (file.layout) {
     CachedSize& cached = sizes_[file.id];
-    if (file.parent == 0 && !std::exchange(cached.is_orphan, true)) {
+    if (file.is_orphan && !std::exchange(cached.is_orphan, true)) {
       SF_CO_ASSIGN_OR_RETURN(const bool is_released, co_await WaitForRelease(file.id));
       if (is_released) co_return Status();
     }
-    if (cached.revision != revision) {
+    if (cached.revision != file.revision) {
       const TimePoint query_time = loop_.Now();
       const Result<std::uint64_t> size = co_await query_size_(file);
       if (size.status().code() == ESTALE) co_return Status();
       // While servers are down, the last known size counts.
-      if (size.ok()) cached = {revision, query_time, *size, cached.is_orphan};
+      if (size.ok()) cached = {file.revision, query_time, *size, cached.is_orphan};
     }
     amount.byte_count = cached.size;
   }

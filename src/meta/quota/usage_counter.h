@@ -6,20 +6,21 @@
 
 #include "base/async.h"
 #include "meta/key_value/operation.h"
+#include "meta/quota/file_record_cache.h"
 
 namespace stripeflow::meta {
 
-// Counts the files and bytes of users on demand, by scanning the file records. Sizes come from the
-// storage servers, and are asked again only for files that may have changed. No mutation and no
+// Counts the files and bytes of users on demand, from a cache of the file records. Sizes come from
+// the storage servers, and are asked again only for files that may have changed. No mutation and no
 // write waits for a count or updates a counter (journal/quotas.md).
 class UsageCounter {
  public:
-  // One uid, or every user.
-  using Subject = std::optional<std::uint32_t>;
-  using SizeQuery = Function<Task<Result<std::uint64_t>>(const FileInfo&)>;
+  using Subject = FileRecordCache::Subject;
+  using Record = FileRecordCache::Record;
+  using SizeQuery = Function<Task<Result<std::uint64_t>>(const Record&)>;
   // Returns for each of `files` an upper bound of the time at which `server` last changed it.
   using ChangeQuery = Function<Task<Result<std::vector<TimePoint>>>(
-      ServerId server, const std::vector<const FileInfo*>& files)>;
+      ServerId server, const std::vector<const Record*>& files)>;
 
   struct Count {
     TimePoint start_time;
@@ -30,6 +31,7 @@ class UsageCounter {
                ChangeQuery query_changes)
       : loop_(loop),
         store_(store),
+        records_(store),
         query_size_(std::move(query_size)),
         query_changes_(std::move(query_changes)),
         scan_ended_(loop) {}
@@ -61,22 +63,21 @@ class UsageCounter {
   Task<Status> ScanFiles(Scan& scan);
   // Drops the sizes of deleted files, from `first_id` to before `end_id`.
   void ForgetFiles(FileId first_id, FileId end_id);
-  Task<Status> CountPage(Scan& scan, const std::vector<KeyValue>& entries);
+  Task<Status> CountPage(Scan& scan, const std::vector<Record>& records);
   // Makes the next count ask for the sizes of those `files` that `server` has changed since.
   Task<Status> InvalidateChangedSizes(Scan& scan, ServerId server,
-                                      const std::vector<const FileInfo*>& files);
+                                      const std::vector<const Record*>& files);
   // Returns whether the record of the orphan `file` is deleted soon.
   Task<Result<bool>> WaitForRelease(FileId file);
-  Task<Status> CountFile(Scan& scan, const FileInfo& file, Revision revision);
+  Task<Status> CountFile(Scan& scan, const Record& file);
 
   EventLoop& loop_;
   KeyValueStore& store_;
+  FileRecordCache records_;
   SizeQuery query_size_;
   ChangeQuery query_changes_;
   std::map<Subject, Count> counts_;
   std::map<FileId, CachedSize> sizes_;
-  // From the last scan. etcd visits every key of a range whatever its limit, so pages need an end.
-  std::set<FileId> page_starts_;
   Scan next_scan_;
   std::optional<Scan> running_scan_;
   Condition scan_ended_;

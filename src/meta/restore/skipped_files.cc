@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "meta/key_value/range_pager.h"
+
 namespace stripeflow::meta {
 namespace {
 
@@ -180,9 +182,9 @@ Task<Status> FindRestoredFiles(Operation& operation, MembershipSnapshot& snapsho
   for (const SkippedFiles& record : records) collectors[record.server].record = record;
   RevisionRange range{.begin = 1};
   KeyRange keys = kFiles.GetRange(0, kPageFileCount);
+  RangePager pager;
   for (bool has_more = true; has_more;) {
-    const Transaction read{.reads = {keys}};
-    SF_CO_ASSIGN_OR_RETURN(const TransactionResult page, co_await operation.store().Execute(read));
+    SF_CO_ASSIGN_OR_RETURN(const auto page, co_await pager.ReadPage(operation.store(), keys));
     for (const KeyValue& entry : page.ranges[0].entries) {
       range.begin = std::max(range.begin, entry.creation_revision + 1);
       keys.key = GetNextKey(entry.key);

@@ -54,6 +54,32 @@ TEST_F(CacheLeaseTest, TheHolderShowsEachChangeOfAnotherServiceAtOnce) {
   }
 }
 
+TEST_F(CacheLeaseTest, ServicesShareTheLeaseWhileNobodyWritesAndShowEachChangeAtOnce) {
+  const std::unique_ptr<ClientProcess> other_reader = StartClient("other-reader", 2);
+  const auto look_up = [&](ClientProcess& client, const std::string& path) {
+    const LookupRequest lookup{{.path = path}};
+    return RunTask(client.meta.Call(lookup, simulator_.Now() + 1s)).status().code();
+  };
+  const std::vector<ClientProcess*> readers = {reader_.get(), other_reader.get()};
+  // The first writer is one of the holders.
+  for (const std::size_t writer_index : {0, 1}) {
+    client_ = StartClient(fmt::format("writer-{}", writer_index), writer_index);
+    FillCache();
+    for (const TimePoint end_time = simulator_.Now() + 1s; simulator_.Now() < end_time;) {
+      for (ClientProcess* reader : readers) ASSERT_EQ(look_up(*reader, "/file"), 0);
+    }
+    for (ClientProcess* reader : readers) {
+      ASSERT_EQ(look_up(*reader, fmt::format("/not-cached-{}", writer_index)), ENOENT);
+      faults_.is_unavailable = true;
+      EXPECT_EQ(look_up(*reader, "/file"), 0);
+      faults_.is_unavailable = false;
+    }
+    ASSERT_EQ(Rename("/file", "/absent"), 0);
+    for (ClientProcess* reader : readers) EXPECT_EQ(look_up(*reader, "/file"), ENOENT);
+    ASSERT_EQ(Rename("/absent", "/file"), 0);
+  }
+}
+
 TEST_F(CacheLeaseTest, APausedHolderDelaysAChangeOnlyForItsTerm) {
   FillCache();
   services_[0].process->Pause();

@@ -1,18 +1,28 @@
 #include "meta/quota/usage_counter.h"
 
+#include "unit/meta/counting_store.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
 namespace {
 
-using UsageCounterTest = MetaFixture;
+using Record = UsageCounter::Record;
+
+class UsageCounterTest : public MetaFixture {
+ protected:
+  void Commit(Transaction transaction) {
+    Operation operation(*services_[0].store, /*is_retry=*/false);
+    operation.transaction() = std::move(transaction);
+    ASSERT_TRUE(RunTask(operation.Commit()).ok());
+  }
+};
 
 Task<Result<std::uint64_t>> ReturnSize(std::uint64_t size) { co_return size; }
 
-Task<Result<std::vector<TimePoint>>> ReportChanges(std::vector<const FileInfo*> files,
+Task<Result<std::vector<TimePoint>>> ReportChanges(std::vector<const Record*> files,
                                                    FileId written_file) {
   std::vector<TimePoint> times(files.size());
-  std::ranges::transform(files, times.begin(), [&](const FileInfo* file) {
+  std::ranges::transform(files, times.begin(), [&](const Record* file) {
     return file->id == written_file ? TimePoint::max() : TimePoint::min();
   });
   co_return times;
@@ -21,12 +31,12 @@ Task<Result<std::vector<TimePoint>>> ReportChanges(std::vector<const FileInfo*> 
 TEST_F(UsageCounterTest, CountsStayExactOverPagesAndAskOnlyForChangedFiles) {
   KeyValueStore& store = *services_[0].store;
   std::size_t query_count = 0;
-  const auto query_size = [&](const FileInfo& file) {
+  const auto query_size = [&](const Record& file) {
     ++query_count;
     return ReturnSize(file.id % 2 + 1);
   };
   FileId written_file = 0;
-  const auto query_changes = [&](ServerId /*server*/, const std::vector<const FileInfo*>& files) {
+  const auto query_changes = [&](ServerId /*server*/, const std::vector<const Record*>& files) {
     return ReportChanges(files, written_file);
   };
   UsageCounter counter(services_[0].process->loop(), store, query_size, query_changes);
@@ -37,7 +47,7 @@ TEST_F(UsageCounterTest, CountsStayExactOverPagesAndAskOnlyForChangedFiles) {
       deletes ? transaction.deletions.push_back({kFiles.GetKey(id)})
               : transaction.puts.push_back({kFiles.GetKey(id), EncodeValue(file)});
     }
-    ASSERT_TRUE(RunTask(store.Execute(transaction)).ok());
+    Commit(transaction);
   };
   const auto count_usage = [&] {
     RunTask(counter.WaitForCount(7, simulator_.Now(), GetDeadline()));
@@ -60,22 +70,52 @@ TEST_F(UsageCounterTest, CountsStayExactOverPagesAndAskOnlyForChangedFiles) {
   EXPECT_EQ(query_count, 11'002);
 }
 
+TEST_F(UsageCounterTest, LaterCountsReadOnlyTheRangesThatHaveChanged) {
+  CountingStore store(*services_[0].store);
+  UsageCounter counter(
+      services_[0].process->loop(), store, [](const Record& /*file*/) { return ReturnSize(1); },
+      [](ServerId /*server*/, const auto& files) { return ReportChanges(files, 0); });
+  const auto make_put = [](FileId id, std::uint32_t uid) {
+    return Put{kFiles.GetKey(id), EncodeValue(FileInfo{.id = id, .uid = uid, .parent = 1})};
+  };
+  const auto count_files = [&](std::uint32_t uid) {
+    store.returned_count = 0;
+    RunTask(counter.WaitForCount(uid, simulator_.Now(), GetDeadline()));
+    return counter.FindCount(uid)->usage.at(uid).file_count;
+  };
+  // As an earlier format has stored them, with 100 files in each range.
+  Transaction old_files;
+  for (FileId index = 0; index < 3000; ++index)
+    old_files.puts.push_back(make_put((index / 100 + 1) * kFileRangeSize + index % 100, 7));
+  ASSERT_TRUE(RunTask(store.Execute(old_files)).ok());
+  EXPECT_EQ(count_files(7), 3000);
+  EXPECT_EQ(count_files(7), 3000);
+  EXPECT_LE(store.returned_count, 5);
+
+  Commit({.puts = {make_put(kFileRangeSize, 8), make_put(100 * kFileRangeSize, 7)},
+          .deletions = {{kFiles.GetKey(2 * kFileRangeSize)}}});
+  EXPECT_EQ(count_files(7), 2999);
+  EXPECT_LE(store.returned_count, 210);
+  EXPECT_EQ(count_files(8), 1);
+  EXPECT_LE(store.returned_count, 110);
+}
+
 TEST_F(UsageCounterTest, ARemovedFileCountsOnlyIfItStaysOpen) {
   KeyValueStore& store = *services_[0].store;
   UsageCounter counter(
-      services_[0].process->loop(), store, [](const FileInfo& file) { return ReturnSize(file.id); },
+      services_[0].process->loop(), store, [](const Record& file) { return ReturnSize(file.id); },
       [](ServerId /*server*/, const auto& files) { return ReportChanges(files, 0); });
   Transaction creation;
   for (const FileId id : {1000, 2000}) {
     creation.puts.push_back({kFiles.GetKey(id), EncodeValue(FileInfo{.id = id, .uid = 7})});
   }
-  ASSERT_TRUE(RunTask(store.Execute(creation)).ok());
+  Commit(creation);
   const TimePoint start_time = simulator_.Now();
   counter.RequestCount(7, start_time);
   simulator_.RunFor(100ms);
   Transaction release;
   release.deletions.push_back({kFiles.GetKey(1000)});
-  ASSERT_TRUE(RunTask(store.Execute(release)).ok());
+  Commit(release);
   RunTask(counter.WaitForCount(7, start_time, GetDeadline()));
   EXPECT_EQ(counter.FindCount(7)->usage.at(7), (QuotaAmount{2000, 1}));
 }
