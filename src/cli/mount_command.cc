@@ -66,6 +66,11 @@ class MountCommand final : public Command {
                     "Buffer small writes; they are durable only after fsync or close");
     options.AddSize("write-behind-size", options_.write_behind_size,
                     "The most data that write-behind holds", kMiB);
+    options.AddFlag("async-io", enables_async_io_,
+                    "Run libaio and io_uring calls concurrently on any kernel; io_uring then needs "
+                    "explicit offsets, and O_DIRECT to write");
+    options.AddFlag("no-async-io", disables_async_io_,
+                    "Run the libaio and io_uring calls of a thread one at a time on any kernel");
     options_.shared_memory_size = GetDefaultSharedMemorySize();
     options.AddSize("shared-memory-size", options_.shared_memory_size,
                     "The most memory that one user's processes under `run` share with the mount");
@@ -83,6 +88,9 @@ class MountCommand final : public Command {
       return MakeError(EINVAL, "--stripe-size={} is below the minimum of {}", options_.stripe_size,
                        kMinStripeSize);
     }
+    if (enables_async_io_ && disables_async_io_)
+      return {EINVAL, "--async-io and --no-async-io exclude each other"};
+    if (enables_async_io_ || disables_async_io_) options_.uses_async_io = enables_async_io_;
     SF_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(config_path_));
     SF_ASSIGN_OR_RETURN(options_.cluster_key, ReadKeyFile(config.key_file));
     options_.meta_addresses = config.meta_addresses;
@@ -152,6 +160,8 @@ class MountCommand final : public Command {
   std::string config_path_;
   Duration connect_timeout_ = 10s;
   bool is_foreground_ = false;
+  bool enables_async_io_ = false;
+  bool disables_async_io_ = false;
   bool is_json_ = false;
   int exit_status_ = 0;
 };

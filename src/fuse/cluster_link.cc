@@ -84,8 +84,9 @@ Task<Status> ClusterLink::VerifyLocks(SessionId session) {
 
 EngineFilePtr ClusterLink::FenceFile(SessionId session, EngineFilePtr file) {
   if (session == 0) return file;
-  file = ClientEngine::AddFence(
-      file, [this, session] { return loop_.Now() < session_.GetExpiry(session); });
+  file = ClientEngine::AddFence(file, [this, session, other_fence = file->fence] {
+    return loop_.Now() < session_.GetExpiry(session) && (!other_fence || other_fence());
+  });
   file->handle.lock_session = session;
   return file;
 }

@@ -52,7 +52,8 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
       mount->session_.get(), *mount->buffers_, mount->shards_.size(),
       [&loop, callback = std::make_shared<Callback>(std::move(on_unmounted))] {
         loop.Post([callback] { (*callback)(); });
-      });
+      },
+      mount->async_io_ ? &mount->async_io_->dispatch_barrier : nullptr);
   // After a failure, the first use looks it up.
   CacheHiddenDirectory(mount->connection_);
   mount->rings_.ProbeKernel(mount->connection_);
@@ -113,6 +114,11 @@ Status Mount::MountSession() {
   const std::filesystem::path mount_point = std::filesystem::canonical(options_.mount_point, error);
   if (error)
     return MakeSystemError(fmt::format("mount point {}", options_.mount_point), error.value());
+  SF_ASSIGN_OR_RETURN(
+      const bool uses_async_io,
+      ChooseAsyncIo(options_.uses_async_io, std::bind_front(&Mount::CreateSession, this)));
+  if (uses_async_io) async_io_ = std::make_unique<AsyncIo>(shards_.size());
+  spdlog::debug("libaio and io_uring calls are concurrent: {}", uses_async_io);
   session_ = CreateSession(MakeOperationTable());
   if (!session_ || fuse_session_mount(session_.get(), options_.mount_point.c_str()) != 0) {
     return MakeError(EIO, "cannot mount {}: FUSE needs fusermount3 and access to /dev/fuse",
@@ -120,7 +126,7 @@ Status Mount::MountSession() {
   }
   auto backing = BackingConnection::Create(CreateSession(MakeBackingOperationTable()));
   SF_ASSIGN_OR_RETURN(const KernelProperties kernel,
-                      AnswerInitRequest(session_.get(), backing.ok()));
+                      AnswerInitRequest(session_.get(), backing.ok(), uses_async_io));
   buffers_ = std::make_unique<RequestBufferPool>(kernel.max_transfer_size);
   SF_ASSIGN_OR_RETURN(const dev_t device, ReadDeviceNumber(options_.mount_point));
   connection_ = {fuse_session_fd(session_.get()), device, mount_point / GetHiddenDirectoryName(),
@@ -144,6 +150,7 @@ Status Mount::MountSession() {
 void Mount::RunHousekeeping() {
   buffers_->Trim();
   jobs_.ForgetThreads();
+  if (async_io_) async_io_->processes.RemoveUnused();
   shared_buffers_.RemoveUnused();
   staged_writes_.RemoveUnused();
   directories_.RemoveExpired(clock_.Now());

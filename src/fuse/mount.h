@@ -6,6 +6,7 @@
 
 #include "fuse/access/directory_permissions.h"
 #include "fuse/access/quota_table.h"
+#include "fuse/async_io/async_io.h"
 #include "fuse/connection/abort_process.h"
 #include "fuse/connection/backing_connection.h"
 #include "fuse/connection/request_reader.h"
@@ -43,6 +44,8 @@ class Mount {
   Shard& GetNamespaceShard() { return *shards_.back(); }
   const KernelConnection& connection() const { return connection_; }
   fuse_session* session() { return session_.get(); }
+  // Null unless the kernel runs libaio and io_uring calls concurrently.
+  AsyncIo* async_io() { return async_io_.get(); }
   DirectoryPermissions& directories() { return directories_; }
   QuotaTable& quotas() { return quotas_; }
   JobTable& jobs() { return jobs_; }
@@ -69,6 +72,7 @@ class Mount {
   const Clock& clock_;
   Timer housekeeping_timer_;
   std::unique_ptr<RequestBufferPool> buffers_;
+  std::unique_ptr<AsyncIo> async_io_;
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   StagedWriteTable staged_writes_{clock_};
   DirectoryPermissions directories_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,11 @@ struct MountOptions {
   // programs that write a few KiB at a time. See journal/write-behind.md.
   bool uses_write_behind = false;
   std::size_t write_behind_size = 256 * kMiB;
+  // Runs a thread's libaio and io_uring calls concurrently, which multiplies their throughput. If
+  // unset, it is on only where io_uring has the same limits without it. Turn it on elsewhere if no
+  // program uses io_uring at offset -1, or writes with it without O_DIRECT. See
+  // journal/async-io.md.
+  std::optional<bool> uses_async_io;
   // The total size of the buffers that one user's processes share with the mount.
   std::size_t shared_memory_size = kGiB;
   // The layout of new files. 0 selects the cluster's default.

@@ -2,8 +2,10 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdlib>
+#include <filesystem>
 #include <iterator>
 #include <sstream>
 #include <thread>
@@ -29,14 +31,6 @@ std::vector<std::string> ReadStatFields(pid_t thread_id) {
   if (!text.ok()) return {};
   std::istringstream fields(text->substr(text->rfind(')') + 1));
   return {std::istream_iterator<std::string>(fields), {}};
-}
-
-// Returns the thread's time in user mode, in clock ticks, or nullopt unless it is runnable.
-std::optional<std::string> ReadUserTimeIfRunnable(pid_t thread_id) {
-  constexpr std::size_t kUserTimeIndex = 11;
-  const std::vector<std::string> fields = ReadStatFields(thread_id);
-  if (fields.size() <= kUserTimeIndex || fields[0] != "R") return std::nullopt;
-  return fields[kUserTimeIndex];
 }
 
 }  // namespace
@@ -85,8 +79,30 @@ bool IsTraced(pid_t thread_id) {
 }
 
 pid_t ReadProcessId(pid_t thread_id) {
-  const Result<std::string> status = ReadStatus(thread_id);
-  return status.ok() ? std::strtol(FindField(*status, "Tgid").c_str(), nullptr, 10) : 0;
+  // The main thread comes first. Unlike the status, this needs no reference to the address space.
+  std::error_code error;
+  const std::filesystem::directory_iterator threads(fmt::format("/proc/{}/task", thread_id), error);
+  return threads != end(threads) ? std::stoi(threads->path().filename()) : 0;
+}
+
+bool IsProcessEnding(pid_t process_id) {
+  const auto is_ending = [](pid_t thread_id) {
+    const Result<std::string> status = ReadStatus(thread_id);
+    if (!status.ok() || FindField(*status, "VmSize").empty()) return true;
+    const std::optional<SignalSet> pending = ReadPendingSignals(thread_id);
+    return !pending || pending->Contains(SIGKILL);
+  };
+  std::error_code error;
+  return is_ending(process_id) &&
+         std::ranges::all_of(ListNumbers(fmt::format("/proc/{}/task", process_id), error),
+                             is_ending);
+}
+
+std::optional<ThreadState> ReadThreadState(pid_t thread_id) {
+  constexpr std::size_t kUserTimeIndex = 11;
+  const std::vector<std::string> fields = ReadStatFields(thread_id);
+  if (fields.size() <= kUserTimeIndex) return std::nullopt;
+  return ThreadState{fields[0] == "R", std::stoull(fields[kUserTimeIndex])};
 }
 
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id) {
@@ -98,8 +114,8 @@ void WaitUntilReplyIsProcessed(pid_t thread_id) {
   if (thread_id == 0) return;
   // A reply makes the thread runnable, and it stores the attributes before it sleeps again or
   // returns to user mode.
-  const std::optional<std::string> user_time = ReadUserTimeIfRunnable(thread_id);
-  while (user_time && ReadUserTimeIfRunnable(thread_id) == user_time) {
+  const std::optional<ThreadState> state = ReadThreadState(thread_id);
+  while (state && state->is_runnable && ReadThreadState(thread_id) == state) {
     std::this_thread::sleep_for(1ms);
   }
 }

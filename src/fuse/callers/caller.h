@@ -11,6 +11,9 @@
 
 // What /proc tells about the thread that made a request. `thread_id` is 0 for a thread outside the
 // mount's PID namespace.
+//
+// Most of these briefly hold the thread's address space. If its process exits meanwhile, they wait
+// for its libaio calls. So a shard must call them only for a thread that waits for its request.
 namespace stripeflow::mount {
 
 class SignalSet {
@@ -46,6 +49,19 @@ std::optional<int> ReadLastCpu(pid_t thread_id);
 
 // Returns 0 if the thread is gone or not visible.
 pid_t ReadProcessId(pid_t thread_id);
+
+// Whether each thread of the process has a fatal signal, or has released its memory.
+bool IsProcessEnding(pid_t process_id);
+
+struct ThreadState {
+  bool operator==(const ThreadState&) const = default;
+
+  bool is_runnable = false;
+  std::uint64_t user_tick_count = 0;  // Its time in user mode.
+};
+
+// Returns nullopt if the thread is gone or not visible.
+std::optional<ThreadState> ReadThreadState(pid_t thread_id);
 
 // Returns false if either thread is gone or not visible.
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/run_on_executor.h"
+#include "fuse/async_io/concurrent_requests.h"
 #include "fuse/callers/caller.h"
 #include "fuse/mount.h"
 
@@ -44,16 +45,21 @@ Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id) {
   co_return call.kind;
 }
 
-Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& call) {
+Task<Status> ResolveWrite(Shard& shard, Handle& handle, const Request& request, WriteCall& call) {
   FileNode& node = *handle.node;
   KernelSize& kernel_size = node.kernel_size;
   const Extent extent = call.GetKernelExtent();
-  const bool has_flag = (call.flags & O_APPEND) != 0;
+  const pid_t thread_id = request.caller().pid;
   call.offset = extent.offset;
-  if (call.is_copy || (!has_flag && !kernel_size.MayBeInodeSize(extent.offset))) co_return;
+  const bool is_concurrent = shard.mount().async_io() != nullptr && !call.is_copy;
+  if (is_concurrent)
+    SF_CO_RETURN_IF_ERROR(co_await PrepareConcurrentWrite(shard, request, node, call));
+  if (call.holds_inode_lock) kernel_size.RecordInodeLock();
+  call.has_inode_size |= kernel_size.MayBeInodeSize(extent.offset);
+  if (call.is_copy || ((call.flags & O_APPEND) == 0 && !call.has_inode_size)) co_return Status();
   const bool is_inflated_offset = kernel_size.IsInflatedOffset(extent.offset);
-  call.system_call = co_await WaitForSystemCall(shard, thread_id);
-  if ((call.flags & O_DIRECT) != 0 && !call.system_call.transfers.empty()) {
+  if (!is_concurrent) call.system_call = co_await WaitForSystemCall(shard, thread_id);
+  if (!is_concurrent && (call.flags & O_DIRECT) != 0 && !call.system_call.transfers.empty()) {
     const bool is_own_call = co_await MayWriteToFile(shard, thread_id, call.system_call, node.id);
     if (!is_own_call) call.system_call = {CallKind::kOpaqueSubmit};
   }
@@ -74,6 +80,7 @@ Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& ca
   if ((call.flags & O_APPEND) != 0 && call.system_call.may_move_file_offset) {
     kernel_size.ForbidInflation();
   }
+  co_return Status();
 }
 
 Task<Result<bool>> ResolveTruncate(Shard& shard, Handle& handle, pid_t thread_id,

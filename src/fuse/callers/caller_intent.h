@@ -13,7 +13,7 @@ Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id);
 // With RWF_APPEND, a write has that size as its offset, and no flag. This sets O_APPEND in
 // `call.flags` exactly if it is known to be an append, and `call.may_be_append` if that is unknown.
 // It reads /proc only for appends, and for writes at the end of an inode that is not inflated.
-Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& call);
+Task<Status> ResolveWrite(Shard& shard, Handle& handle, const Request& request, WriteCall& call);
 
 // After an asynchronous write that would have extended the file has failed, the kernel truncates
 // the file to that size. This returns true if a truncate to `size` cannot be such a one. Otherwise

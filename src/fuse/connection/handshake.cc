@@ -28,9 +28,8 @@ constexpr std::size_t kMaxRequestSize = 16 * kMiB;
 // queue them, since those that wait for one server would block all others, and all releases.
 constexpr std::uint16_t kCongestionRequestCount = 192;
 // Without HANDLE_KILLPRIV, the kernel would clear privilege bits by setting a whole, older mode.
-// Left out: ATOMIC_O_TRUNC, so that the kernel sends setattr;
-// READDIRPLUS, whose attributes would expire at once; and ASYNC_DIO, with which the requests of
-// libaio and io_uring outlive the inode's lock and their process, and never move the file offset.
+// Left out: ATOMIC_O_TRUNC, so that the kernel sends setattr; and
+// READDIRPLUS, whose attributes would expire at once.
 constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_EXPLICIT_INVAL_DATA | FUSE_BIG_WRITES |
                                     FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES | FUSE_PARALLEL_DIROPS |
                                     FUSE_POSIX_LOCKS | FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT;
@@ -50,7 +49,14 @@ std::size_t ReadPageLimit() {
 
 }  // namespace
 
-Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_passthrough) {
+std::size_t GetMaxTransferSize() {
+  const auto page_size = static_cast<std::size_t>(::getpagesize());
+  // A buffer that is not aligned needs one more page.
+  return std::min(ReadPageLimit(), kMaxRequestSize / page_size + 1) * page_size;
+}
+
+Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_passthrough,
+                                           bool requests_async_io) {
   const int descriptor = fuse_session_fd(session);
   struct {
     fuse_in_header header;
@@ -65,10 +71,7 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_
   }
 
   const std::uint32_t kernel_minor_version = request.body.minor;
-  const auto page_size = static_cast<std::size_t>(::getpagesize());
-  // A buffer that is not aligned needs one more page.
-  const std::size_t page_count = std::min(ReadPageLimit(), kMaxRequestSize / page_size + 1);
-  const std::size_t max_size = page_count * page_size;
+  const std::size_t max_size = GetMaxTransferSize();
   struct {
     fuse_out_header header;
     fuse_init_out body;
@@ -76,12 +79,12 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_
           {.major = FUSE_KERNEL_VERSION,
            .minor = kMinorVersion,
            .max_readahead = request.body.max_readahead,
-           .flags = request.body.flags & kFeatures,
+           .flags = request.body.flags & (kFeatures | (requests_async_io ? FUSE_ASYNC_DIO : 0)),
            .max_background = UINT16_MAX,
            .congestion_threshold = kCongestionRequestCount,
            .max_write = static_cast<std::uint32_t>(max_size),
            .time_gran = 1,
-           .max_pages = static_cast<std::uint16_t>(page_count)}};
+           .max_pages = static_cast<std::uint16_t>(max_size / ::getpagesize())}};
   if (requests_passthrough) {
     reply.body.flags2 |= request.body.flags2 & kPassthroughFlag2;
     std::memcpy(reinterpret_cast<std::byte*>(&reply.body) + kMaxStackDepthOffset, &kMaxStackDepth,

@@ -9,6 +9,7 @@ namespace stripeflow::mount {
 
 bool Request::ShouldInterrupt(Duration wait_time) const {
   if (!is_pending() || interrupt_policy_ == InterruptPolicy::kNever) return false;
+  if (process_ && process_->CheckEnd()) return true;
   // The kernel sends its notice once, for the first signal of any kind.
   const bool has_signal = fuse_req_interrupted(raw_) != 0;
   if (has_signal && interrupt_policy_ == InterruptPolicy::kAnySignal) return true;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/event_loop.h"
+#include "fuse/async_io/process_watch.h"
 
 namespace stripeflow::mount {
 
@@ -42,7 +43,8 @@ class Request {
       : raw_(std::exchange(other.raw_, nullptr)),
         caller_(other.caller_),
         io_call_(other.io_call_),
-        deferred_signals_(other.deferred_signals_) {}
+        deferred_signals_(other.deferred_signals_),
+        process_(std::move(other.process_)) {}
   ~Request() {
     if (is_pending()) ReplyStatus(EIO);
   }
@@ -57,6 +59,9 @@ class Request {
   void SetInterruptPolicy(InterruptPolicy policy) { interrupt_policy_ = policy; }
   // See TransferMessage::deferred_signals. They interrupt the request as if they were not blocked.
   void SetDeferredSignals(std::uint64_t signals) { deferred_signals_ = signals; }
+  // For a request that may be asynchronous, which gets no notice. It ends with that process.
+  void SetProcess(std::shared_ptr<ProcessWatch> process) { process_ = std::move(process); }
+  const std::shared_ptr<ProcessWatch>& process() const { return process_; }
   // On the current shard, the request counts as waiting only since `*time`.
   void SetProgressTime(std::shared_ptr<const TimePoint> time) { progress_time_ = std::move(time); }
   TimePoint GetProgressTime() const { return progress_time_ ? *progress_time_ : TimePoint::min(); }
@@ -79,6 +84,7 @@ class Request {
   fuse_ctx caller_;
   std::optional<IoCall> io_call_;
   std::uint64_t deferred_signals_ = 0;
+  std::shared_ptr<ProcessWatch> process_;
   std::shared_ptr<const TimePoint> progress_time_;
   InterruptPolicy interrupt_policy_ = InterruptPolicy::kTermination;
 };

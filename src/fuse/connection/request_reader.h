@@ -11,12 +11,14 @@
 
 #include "base/bytes.h"
 #include "base/function.h"
+#include "fuse/connection/dispatch_barrier.h"
 #include "fuse/connection/lone_reader.h"
 
 namespace stripeflow::mount {
 
 // Buffers that hold one request or reply each. The number in use is bounded by the number of
-// threads that are inside a system call on the mount. Thread-safe; it must outlive its buffers.
+// threads that are inside a system call on the mount, plus the kernel's background requests.
+// Thread-safe; it must outlive its buffers.
 class RequestBufferPool {
  public:
   struct Releaser {
@@ -57,21 +59,27 @@ class RequestBufferPool {
 // Threads that read requests from the kernel and call the session's operations.
 class RequestReader {
  public:
-  // `on_end` runs on each thread when it stops, which it does by itself after an unmount.
+  // `on_end` runs on each thread when it stops, which it does by itself after an unmount. With a
+  // `barrier`, a request that holds its inode's lock exclusively overtakes no other.
   RequestReader(fuse_session* session, RequestBufferPool& buffers, std::size_t thread_count,
-                Callback on_end);
+                Callback on_end, DispatchBarrier* barrier = nullptr);
   ~RequestReader();
 
   // Takes the buffer of the request that the calling thread is processing, so that its payload
   // stays valid after the operation has returned.
   static RequestBufferPool::Buffer TakeCurrentBuffer();
+  // The kernel numbers the requests of a connection in the order in which it queues them.
+  static std::uint64_t GetCurrentRequestId();
 
  private:
-  void ReadRequests();
+  void ReadRequests(std::size_t index);
+  // Returns false once the connection has ended.
+  bool ServeNextRequest(std::size_t index);
 
   fuse_session* session_;
   RequestBufferPool& buffers_;
   Callback on_end_;
+  DispatchBarrier* barrier_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<std::size_t> running_count_;
   LoneReaderMode lone_reader_;

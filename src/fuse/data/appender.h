@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "fuse/async_io/write_sequence.h"
 #include "fuse/cluster_link.h"
 #include "fuse/connection/request.h"
 #include "fuse/inodes/kernel_size.h"
@@ -52,6 +53,7 @@ class Appender {
                        Function<Status()> check);
   // Returns when the lock is released or lost. Await it before destruction.
   Task<> ReleaseLock();
+  WriteSequence& sequence() { return sequence_; }
 
  private:
   // Returns the offset of the write for the current end of the file.
@@ -79,6 +81,7 @@ class Appender {
   EngineFilePtr file_;
   KernelSize& kernel_size_;
   Semaphore mutex_;
+  WriteSequence sequence_;
   // By thread: the end of the file when AppendAt refused its current system call.
   std::map<pid_t, AppendPosition> refusal_ends_;
   std::pair<pid_t, std::uint64_t> current_call_;  // Its thread and size.

@@ -44,6 +44,17 @@ bool KernelSize::MayBeInodeSize(std::uint64_t offset) const {
          has_unrecorded_sizes_;
 }
 
+bool KernelSize::MayExtendInode(Extent extent) const {
+  const std::uint64_t min_size =
+      recent_sizes_.empty() ? size_ : std::min(size_, *recent_sizes_.begin());
+  return extent.end() > min_size || MayBeInodeSize(extent.offset);
+}
+
+bool KernelSize::NeedsLockHolder() const {
+  return lock_holder_ != LockHolder::kNone || !recent_sizes_.empty() || has_unrecorded_sizes_ ||
+         (ShouldInflate() && !is_inflated());
+}
+
 void KernelSize::RecordOpener(pid_t thread_id, int flags) {
   rlimit limit{};
   has_limited_writer_ |= IsForWriting(flags) && thread_id != 0 &&
@@ -94,7 +105,7 @@ void KernelSize::RecordInodeLock() {
 }
 
 Task<> KernelSize::PrepareWriteReply(std::optional<Extent> extent,
-                                     std::optional<std::uint64_t> append_end) {
+                                     std::optional<std::uint64_t> append_end, bool holds_lock) {
   co_await PrepareIoctlWriteReply(extent);
   // A write that completes during a refresh would make the kernel discard it.
   co_await WaitUntilIdle();
@@ -103,8 +114,10 @@ Task<> KernelSize::PrepareWriteReply(std::optional<Extent> extent,
     co_await RefreshAttributes();
     co_await WaitUntilIdle();
   }
-  if (ShouldInflate() && !is_inflated() && truncation_count_ == 0) StoreInflatedSize();
-  ForgetEarlierSizes();
+  if (holds_lock) {
+    if (ShouldInflate() && !is_inflated() && truncation_count_ == 0) StoreInflatedSize();
+    ForgetEarlierSizes();
+  }
   if (!append_end) co_return;
   // The call's next request starts there, and the kernel finally raises the inode to it.
   RecordRecentSize(*append_end);
@@ -136,9 +149,10 @@ void KernelSize::SeparateNextAppend(std::uint64_t kernel_offset) {
   if (!StoreInflatedSize()) is_exact_ = was_exact;
 }
 
-Task<> KernelSize::PrepareRetry() {
+Task<> KernelSize::PrepareRetry(bool holds_lock) {
   co_await WaitUntilStable(LockHolder::kTruncatesPages);
   co_await StoreSize(file_size_);
+  if (!holds_lock) co_return StartBarrier();
   recent_sizes_.clear();
   has_unrecorded_sizes_ = false;
 }

@@ -54,6 +54,11 @@ class KernelSize {
   // Whether the holder of the inode's lock may have computed `offset` from the inode's size.
   bool MayBeInodeSize(std::uint64_t offset) const;
 
+  // Whether a write of `extent` may have been past the inode's size, as an append is.
+  bool MayExtendInode(Extent extent) const;
+  // Whether a request that holds the inode's lock would change this object.
+  bool NeedsLockHolder() const;
+
   // Call it first for each open. The kernel checks the offset of an append against RLIMIT_FSIZE.
   void RecordOpener(pid_t thread_id, int flags);
   // For a file that this mount is creating, before AddHandle. Returns the size for the reply.
@@ -70,9 +75,10 @@ class KernelSize {
   WriteToken BeginWrite() const { return write_token_; }
   // Await it before the reply to a write or fallocate request, once `file_size` includes it.
   // `extent` is the changed range, if any. `append_end` is the kernel's end of a write that may be
-  // an append.
+  // an append. Without `holds_lock`, another call may be using the inode's size.
   Task<> PrepareWriteReply(std::optional<Extent> extent,
-                           std::optional<std::uint64_t> append_end = std::nullopt);
+                           std::optional<std::uint64_t> append_end = std::nullopt,
+                           bool holds_lock = true);
   // The same for a write that the kernel does not see.
   Task<> PrepareIoctlWriteReply(std::optional<Extent> extent);
   // Call it as soon as a request that may be an append is stored, before its lock can become idle.
@@ -91,7 +97,7 @@ class KernelSize {
   void RecordCopyReply() { lock_holder_ = LockHolder::kTruncatesPages; }
   // Await it before refusing a write or truncate that may have come from the inode's size, so that
   // the call is not refused again.
-  Task<> PrepareRetry();
+  Task<> PrepareRetry(bool holds_lock = true);
 
   // For a change that the kernel must see even if writes keep discarding the replies that carry it.
   void RequestRefresh() { needs_refresh_ = true; }
@@ -144,6 +150,7 @@ class KernelSize {
   // last one. It does not while a write is in progress: the barrier would wait for that write, and
   // every later write for the barrier.
   void StartBarrierIfNeeded();
+  void StartBarrier();
   Task<> WaitForBarrier();
 
  private:
@@ -174,7 +181,6 @@ class KernelSize {
                        Function<bool()> update, Function<void(bool)> on_end = nullptr);
   Task<bool> WaitForUpdate(Promise<bool> result, std::optional<std::uint64_t> expected_size);
   Task<std::optional<std::uint64_t>> ReadInodeSize() const;
-  void StartBarrier();
 
   KernelAccess access_;
   FileId file_;

@@ -51,14 +51,17 @@ bool IsAppend(const TransferRequest& request) {
 bool CanCause(const TransferArguments& transfer, bool is_append, const TransferRequest& request) {
   if (transfer.is_write != request.is_write) return false;
   const Extent extent = request.extent;
-  const bool may_be_part = request.is_full || request.follows_transfer;
+  // The refusal of its first request fails a whole asynchronous call.
+  const bool may_follow_transfer =
+      request.follows_transfer || (request.may_be_asynchronous && transfer.offset >= 0);
+  const bool may_be_part = request.is_full || may_follow_transfer;
   if (transfer.size != 0 && transfer.size != extent.size &&
       (transfer.size < extent.size || !may_be_part)) {
     return false;
   }
   const auto offset = static_cast<std::uint64_t>(transfer.offset);
   if (is_append || transfer.offset < 0 || offset == extent.offset) return true;
-  return request.follows_transfer && offset < extent.offset &&
+  return may_follow_transfer && offset < extent.offset &&
          (transfer.size == 0 || extent.end() <= offset + transfer.size);
 }
 
@@ -122,7 +125,8 @@ OffsetSource FindInSnapshot(const TransferRequest& request, const RingSnapshot& 
 
 }  // namespace
 
-RingSnapshot TakeRingSnapshot(pid_t thread_id, FileIdentity file, bool is_write, bool is_waiting) {
+RingSnapshot TakeRingSnapshot(pid_t thread_id, FileIdentity file, bool is_write,
+                              bool checks_submission) {
   RingSnapshot snapshot;
   std::map<int, std::optional<std::uint64_t>> file_offsets;
   for (const io_uring_sqe& entry : ReadRingEntries(thread_id)) {
@@ -138,7 +142,7 @@ RingSnapshot TakeRingSnapshot(pid_t thread_id, FileIdentity file, bool is_write,
     snapshot.transfers.push_back(transfer);
   }
   snapshot.has_own_entry =
-      is_waiting && !is_write && !snapshot.transfers.empty() && WaitsInSubmission(thread_id);
+      checks_submission && !is_write && !snapshot.transfers.empty() && WaitsInSubmission(thread_id);
   return snapshot;
 }
 
@@ -157,11 +161,12 @@ OffsetSource FindOffsetSource(const TransferRequest& request, const SystemCallIn
     matches_call |= file_offset.has_value();
   }
   const OffsetSource source =
-      snapshot != nullptr
-          ? FindInSnapshot(request, *snapshot)
-          : FindInSnapshot(request, TakeRingSnapshot(request.thread_id, request.file,
-                                                     request.is_write, /*is_waiting=*/true));
+      snapshot != nullptr ? FindInSnapshot(request, *snapshot)
+                          : FindInSnapshot(request, TakeRingSnapshot(request.thread_id,
+                                                                     request.file, request.is_write,
+                                                                     !request.may_be_asynchronous));
   if (source != OffsetSource::kUnknown) return source;
+  if (call.kind == CallKind::kRunning) return source;
   const bool is_in_ring = call.is_io_uring_thread || call.repeats_after_eagain;
   return matches_call || (!is_in_ring && !MayHaveRing(request.thread_id)) ? OffsetSource::kOther
                                                                           : OffsetSource::kUnknown;

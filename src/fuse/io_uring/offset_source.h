@@ -12,15 +12,17 @@
 namespace stripeflow::mount {
 
 struct TransferRequest {
+  std::uint64_t id = 0;  // See RequestReader::GetCurrentRequestId.
   pid_t thread_id = 0;
   FileIdentity file;
   Extent extent;  // With the kernel's offset.
   bool is_write = false;
-  int flags = 0;                  // The descriptor's status flags, with O_APPEND for any append.
-  bool may_be_append = false;     // Its call may have RWF_APPEND.
-  bool is_full = false;           // See RequestBufferPool::IsFullTransfer.
-  bool follows_transfer = false;  // It may be a later request of its call.
-  bool is_only_handle = false;    // Of its file, on this mount.
+  int flags = 0;                     // The descriptor's status flags, with O_APPEND for any append.
+  bool may_be_append = false;        // Its call may have RWF_APPEND.
+  bool is_full = false;              // See RequestBufferPool::IsFullTransfer.
+  bool follows_transfer = false;     // It may be a later request of its call.
+  bool may_be_asynchronous = false;  // Its thread may have made later calls: see AsyncIo.
+  bool is_only_handle = false;       // Of its file, on this mount.
 };
 
 // A read or write in a submission queue, which may be of one file.
@@ -44,8 +46,9 @@ enum class OffsetSource : std::uint8_t {
   kOther,  // An explicit offset, or a call that is not io_uring's.
 };
 
-// With `is_waiting`, the thread waits for the reply to a request, or is about to.
-RingSnapshot TakeRingSnapshot(pid_t thread_id, FileIdentity file, bool is_write, bool is_waiting);
+// With `checks_submission`, the thread must be waiting for the reply to a request, or be about to.
+RingSnapshot TakeRingSnapshot(pid_t thread_id, FileIdentity file, bool is_write,
+                              bool checks_submission);
 
 // `call` is the system call of the request's thread. `snapshot` is from the poll that preceded the
 // request, or null.

@@ -1,13 +1,15 @@
 #include "fuse/io_uring/ring_offset_guard.h"
 
 #include "base/run_on_executor.h"
-#include "fuse/callers/caller_intent.h"
+#include "fuse/async_io/waiting_call.h"
 #include "fuse/io_uring/worker_threads.h"
 #include "fuse/mount.h"
 
 namespace stripeflow::mount {
 namespace {
 
+// A request is read before the next poll, but another thread may pass that on first.
+constexpr std::size_t kMaxSnapshotCount = 64;
 constexpr std::size_t kMaxPostponedCount = 1024;
 
 // io_uring makes the other writes only in a worker.
@@ -15,10 +17,21 @@ bool MayBeNonblocking(const TransferRequest& request) {
   return !request.is_write || (request.flags & O_DIRECT) != 0;
 }
 
-Task<OffsetSource> InspectCaller(Shard& shard, TransferRequest request) {
-  const SystemCallInfo call = co_await WaitForSystemCall(shard, request.thread_id);
-  const auto find_source = [request, call] { return FindOffsetSource(request, call, nullptr); };
-  co_return co_await RunOnExecutor(shard.loop(), shard.executor(), find_source);
+Task<OffsetSource> InspectCaller(Shard& shard, TransferRequest request,
+                                 std::shared_ptr<const RingSnapshot> snapshot) {
+  const auto find_source = [&](const SystemCallInfo& call) {
+    return RunOnExecutor(shard.loop(), shard.executor(), [request, call, snapshot] {
+      return FindOffsetSource(request, call, snapshot.get());
+    });
+  };
+  // A thread that polls for its completions never sleeps, so its rings come first.
+  if (request.may_be_asynchronous) {
+    const SystemCallInfo unknown_call{CallKind::kRunning};
+    const OffsetSource source = co_await find_source(unknown_call);
+    if (source == OffsetSource::kOther) co_return source;
+  }
+  const SystemCallInfo call = co_await WaitForTransferCall(shard, request.thread_id);
+  co_return co_await find_source(call);
 }
 
 }  // namespace
@@ -39,6 +52,24 @@ bool RingOffsetGuard::RecordPoll(pid_t thread_id, std::uint32_t events,
   return true;
 }
 
+void RingOffsetGuard::RecordSnapshot(std::uint64_t request_id, pid_t thread_id, bool is_write,
+                                     RingSnapshot snapshot) {
+  const std::scoped_lock lock(mutex_);
+  snapshots_[request_id] = {thread_id, is_write,
+                            std::make_shared<const RingSnapshot>(std::move(snapshot))};
+  if (snapshots_.size() > kMaxSnapshotCount) snapshots_.erase(snapshots_.begin());
+}
+
+std::shared_ptr<const RingSnapshot> RingOffsetGuard::FindSnapshot(const TransferRequest& request) {
+  const std::scoped_lock lock(mutex_);
+  const auto saved = std::find_if(std::reverse_iterator(snapshots_.lower_bound(request.id)),
+                                  snapshots_.rend(), [&](const auto& entry) {
+                                    return entry.second.thread_id == request.thread_id &&
+                                           entry.second.is_write == request.is_write;
+                                  });
+  return saved != snapshots_.rend() ? saved->second.snapshot : nullptr;
+}
+
 bool RingOffsetGuard::HasRingPoll() {
   const std::scoped_lock lock(mutex_);
   return has_ring_poll_;
@@ -48,8 +79,10 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
                                                                          TransferRequest request) {
   const pid_t thread_id = request.thread_id;
   const bool polls_first = shard.mount().rings().PollsBeforeAttempts(request.flags);
-  RingCallTracker::RequestContext context;
-  {
+  // The kernel continues no asynchronous call, and the thread's polls and requests are not in turn.
+  request.may_be_asynchronous = shard.mount().async_io() != nullptr;
+  RingCallTracker::RequestContext context{.follows_attempt_poll = true};
+  if (!request.may_be_asynchronous) {
     const std::scoped_lock lock(mutex_);
     context =
         GetTracker(request.is_write).RecordRequest(thread_id, request.extent.offset, polls_first);
@@ -63,7 +96,8 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
   const bool is_worker = MayBeRingWorker(thread_id);
   const bool may_start_attempt = context.follows_attempt_poll || !polls_first;
   if (is_worker || thread_id == 0 || (may_start_attempt && MayBeNonblocking(request))) {
-    const OffsetSource source = co_await InspectCaller(shard, request);
+    const OffsetSource source =
+        co_await InspectCaller(shard, request, polls_first ? FindSnapshot(request) : nullptr);
     if (source == OffsetSource::kRingFileOffset) {
       co_return MakeError(
           EIO, "on this kernel, io_uring needs an explicit offset instead of -1 for file={}",
@@ -76,7 +110,7 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
 }
 
 void RingOffsetGuard::FinishTransfer(const TransferPtr& transfer, std::uint64_t transferred_size) {
-  if (!transfer) return;
+  if (!transfer || transfer->request.may_be_asynchronous) return;
   RingOffsetGuard& guard = *transfer->guard;
   const TransferRequest& request = transfer->request;
   const std::scoped_lock lock(guard.mutex_);
@@ -93,7 +127,7 @@ Status RingOffsetGuard::AdmitUnknownRequest(const TransferRequest& request, bool
     return MakeError(EIO, "on this kernel, an io_uring write to file={} needs O_DIRECT",
                      request.file.inode);
   }
-  if (may_be_ring_call || (request.flags & O_NONBLOCK) == 0) {
+  if (may_be_ring_call || request.may_be_asynchronous || (request.flags & O_NONBLOCK) == 0) {
     return MakeError(EIO,
                      "the request at offset={} of file={} may be from io_uring at offset -1, which "
                      "this kernel does not advance: the mount needs ptrace access to the caller, "

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -35,6 +36,10 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
 
   // Takes ownership of `notification`, which may be null. Returns whether the file is ready.
   bool RecordPoll(pid_t thread_id, std::uint32_t events, fuse_pollhandle* notification);
+  // With AsyncIo, a program can reuse a slot before its request is read. So this saves the rings at
+  // the poll with `request_id`, for the thread's requests of that kind until its next one.
+  void RecordSnapshot(std::uint64_t request_id, pid_t thread_id, bool is_write,
+                      RingSnapshot snapshot);
   // Whether io_uring has polled the handle.
   bool HasRingPoll();
 
@@ -45,7 +50,14 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   static void FinishTransfer(const TransferPtr& transfer, std::uint64_t transferred_size);
 
  private:
+  struct SavedSnapshot {
+    pid_t thread_id = 0;
+    bool is_write = false;
+    std::shared_ptr<const RingSnapshot> snapshot;
+  };
+
   RingCallTracker& GetTracker(bool is_write) { return trackers_[is_write ? 1 : 0]; }
+  std::shared_ptr<const RingSnapshot> FindSnapshot(const TransferRequest& request);
   Status AdmitUnknownRequest(const TransferRequest& request, bool is_worker);
 
   std::mutex mutex_;
@@ -53,7 +65,8 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   std::unique_ptr<fuse_pollhandle, void (*)(fuse_pollhandle*)> notification_{
       nullptr, fuse_pollhandle_destroy};
   bool has_ring_poll_ = false;
-  std::deque<Extent> postponed_extents_;  // Of the requests that have got EAGAIN.
+  std::map<std::uint64_t, SavedSnapshot> snapshots_;  // By the id of the poll.
+  std::deque<Extent> postponed_extents_;              // Of the requests that have got EAGAIN.
 };
 
 }  // namespace stripeflow::mount

@@ -32,7 +32,7 @@ Task<Status> RefuseInflatedAppend(Shard& shard, FileNode& node, pid_t thread_id,
 
 bool MayBeUnguardedRingAppend(const WriteCall& call) {
   return call.may_be_append && call.system_call.transfers.empty() && (call.flags & O_DIRECT) != 0 &&
-         !call.ring_guard;
+         !call.ring_guard && !call.ticket;
 }
 
 }  // namespace
@@ -89,7 +89,7 @@ Task<Status> WritePossibleAppend(Shard& shard, Request& request, FileNode& node,
       co_await node.appender.WriteUnlessOccupied(call.offset, call.data, writer);
   if (offset.status().code() != ESTALE) co_return offset.status();
   SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
-  co_await node.kernel_size.PrepareRetry();
+  co_await node.kernel_size.PrepareRetry(call.holds_inode_lock);
   if (call.system_call.repeats_after_eagain) co_return Status(kRestartError, "the range has data");
   co_return offset.status();
 }

@@ -3,6 +3,7 @@
 #include "base/scope_exit.h"
 #include "client/write/mode_change.h"
 #include "fuse/access/privilege_bits.h"
+#include "fuse/async_io/concurrent_requests.h"
 #include "fuse/callers/call_restart.h"
 #include "fuse/callers/caller_intent.h"
 #include "fuse/data/write_routing.h"
@@ -81,13 +82,14 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
   if (session == 0) co_return false;
   if (call.staging) request.SetProgressTime({node.file, &node.file->progress_time});
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
-  SF_CO_RETURN_IF_ERROR(
-      co_await shard.link().WriteUnderLocks(session, node.file, std::move(extents)));
+  const EngineFilePtr file = FenceByProcess(request, call, node.file);
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().WriteUnderLocks(session, file, std::move(extents)));
   co_return true;
 }
 
 Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  if (call.ticket && !status.ok()) call.ticket->SetResult(status);
   if (status.code() == kRestartError) {
     request.ReplyStatus(call.system_call.repeats_after_eagain ? EAGAIN : kRestartError);
     co_return Status();
@@ -103,7 +105,8 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
       call.MayBeAppend() ? std::optional(call.GetKernelExtent().end()) : std::nullopt;
   const Extent extent{call.offset, call.data.size()};
   co_await handle.node->backing.RaiseSize();
-  co_await handle.node->kernel_size.PrepareWriteReply(extent, append_end);
+  co_await handle.node->kernel_size.PrepareWriteReply(extent, append_end, call.holds_inode_lock);
+  if (call.ticket) call.ticket->SetResult({});
   if (call.is_copy) handle.node->kernel_size.RecordCopyReply();
   shard.mount().loads().Record(request.caller(), {.written_byte_count = call.data.size()});
   RingOffsetGuard::FinishTransfer(call.ring_transfer, call.data.size());
@@ -116,8 +119,9 @@ Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, W
   const AssistedTransfer assistance(shard.link(), uses_helpers ? call.data.size() : 0);
   if (call.staging) request.SetProgressTime({file, &file->progress_time});
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
-  const Status status = co_await shard.link().engine().Write(
-      file, std::move(extents), shard.link().GetDeadline(), BufferAccess::kExclusive);
+  const Status status =
+      co_await shard.link().engine().Write(FenceByProcess(request, call, file), std::move(extents),
+                                           shard.link().GetDeadline(), BufferAccess::kExclusive);
   co_return co_await ContinueOn(*owner, shard, request, FinishWrite, std::move(call), status);
 }
 
@@ -191,8 +195,10 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   if (call.fills_page_cache())
     co_return co_await ReadPages(shard, request, handle.id, call.extent,
                                  /*is_backing_read=*/false);
+  WatchCaller(shard, request, call.accessor.owner);
   if (call.ring_guard) {
-    const TransferRequest transfer{.extent = call.extent, .flags = call.flags};
+    const TransferRequest transfer{
+        .id = call.request_id, .extent = call.extent, .flags = call.flags};
     SF_CO_ASSIGN_OR_RETURN(call.ring_transfer, co_await ApplyRingGuard(shard, request, *handle.node,
                                                                        *call.ring_guard, transfer));
   }
@@ -226,11 +232,13 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
-  handle.node->kernel_size.RecordInodeLock();
   call.token = handle.node->kernel_size.BeginWrite();
-  co_await ResolveWrite(shard, handle, request.caller().pid, call);
+  WatchCaller(shard, request, call.accessor.owner);
+  if (const Status status = co_await ResolveWrite(shard, handle, request, call); !status.ok())
+    co_return co_await FinishWrite(shard, request, std::move(call), status);
   if (call.ring_guard) {
-    const TransferRequest transfer{.extent = call.GetKernelExtent(),
+    const TransferRequest transfer{.id = call.request_id,
+                                   .extent = call.GetKernelExtent(),
                                    .is_write = true,
                                    .flags = call.flags,
                                    .may_be_append = call.may_be_append};
@@ -238,7 +246,10 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
                                                                        *call.ring_guard, transfer));
   }
   SF_CO_RETURN_IF_ERROR(RefuseRestOfAppend(handle, call));
-  if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
+  if (!call.MayBeAppend()) {
+    if (call.holds_inode_lock) handle.node->kernel_size.RecordAppendEnd();
+    if (call.ticket) std::exchange(call.ticket, nullptr)->SetResult({});
+  }
   co_await StageCall(shard, request, *handle.node, call,
                      !call.MayBeAppend() && !call.ring_guard && !MayBuffer(handle, call));
   Result<bool> is_written = Status(EINTR, "interrupted");

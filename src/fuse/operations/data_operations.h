@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/async_io/write_sequence.h"
 #include "fuse/callers/call_kind.h"
 #include "fuse/connection/request_reader.h"
 #include "fuse/data/staged_write_table.h"
@@ -20,6 +21,7 @@ struct ReadCall {
   std::shared_ptr<RingOffsetGuard> ring_guard;
   RingOffsetGuard::TransferPtr ring_transfer;
   std::uint64_t page_loss_count = CountEndedPageLosses();  // At the request's arrival.
+  std::uint64_t request_id = RequestReader::GetCurrentRequestId();
 };
 
 struct WriteCall {
@@ -41,7 +43,9 @@ struct WriteCall {
   SystemCallInfo system_call;  // ResolveWrite sets it if the request may be an append.
   bool is_copy = false;
   bool may_be_append = false;
-  bool clears_privileges = false;                   // The caller lacks CAP_FSETID.
+  bool has_inode_size = false;     // As its offset: see KernelSize::MayBeInodeSize.
+  bool holds_inode_lock = true;    // False if it may be asynchronous.
+  bool clears_privileges = false;  // The caller lacks CAP_FSETID.
   std::shared_ptr<const void> writer_registration;  // See RegisterWriter.
   std::shared_ptr<RingOffsetGuard> ring_guard;
   RingOffsetGuard::TransferPtr ring_transfer;
@@ -50,6 +54,8 @@ struct WriteCall {
   QuotaReservation reservation;
   std::shared_ptr<ThreadWrites> thread;  // Null if the request has no visible thread.
   std::optional<Staging> staging;
+  std::uint64_t request_id = RequestReader::GetCurrentRequestId();
+  std::unique_ptr<WriteSequence::Ticket> ticket;  // Only on the file's shard.
 };
 
 // Waits for the buffered writes that may change `extent`.

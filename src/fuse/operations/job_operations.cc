@@ -70,6 +70,7 @@ bool IsJobFailure(const Request& request, const Status& status) {
   if (error == ESTALE) return request.io_call()->handle_id != 0;
   if (error == EINTR && !request.io_call()->has_dropped_writes) {
     // A killed process gets no result that it could ignore.
+    if (request.process() && request.process()->has_ended()) return false;
     const std::optional<SignalSet> pending = ReadPendingSignals(request.caller().pid);
     return !pending || !pending->Contains(SIGKILL);
   }

@@ -6,8 +6,8 @@
 #include <sstream>
 
 #include "base/run_on_executor.h"
+#include "fuse/async_io/waiting_call.h"
 #include "fuse/callers/caller.h"
-#include "fuse/callers/caller_intent.h"
 #include "fuse/io_uring/ring_entries.h"
 #include "fuse/mount.h"
 #include "fuse/pages/page_drops.h"
@@ -249,7 +249,7 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   }
   if (!mappings.has_other_mount && ReplyUnlessPagesDropped(thread_id, send_data))
     co_return Status();
-  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  const SystemCallInfo call = co_await WaitForTransferCall(shard, thread_id);
   const auto find_destination = [thread_id, call, file, mappings,
                                  extent = Extent{read.extent.offset, data.size()}] {
     return FindDestination(thread_id, call, file, extent, mappings);

@@ -10,12 +10,16 @@ bool IsMounted(const std::string& path) {
   return GetValue(ReadTextFile("/proc/self/mounts")).find(' ' + path + ' ') != std::string::npos;
 }
 
+bool UsesAsyncIo() { return std::getenv("STRIPEFLOW_TEST_ASYNC_IO") != nullptr; }
+
 TestMount::TestMount(const TestCluster& cluster, const Arguments& arguments,
                      const Arguments& launcher) {
   Arguments command = launcher;
   command.insert(command.end(), {STRIPEFLOW_EXECUTABLE, "mount", "--foreground", path()});
   if (std::ranges::count(arguments, "--threads") == 0)
     command.insert(command.end(), {"--threads", "2"});
+  if (UsesAsyncIo() && launcher.empty() && std::ranges::count(arguments, "--no-async-io") == 0)
+    command.emplace_back("--async-io");
   command.insert(command.end(), arguments.begin(), arguments.end());
   process_ = std::make_unique<Subprocess>(command, Arguments{cluster.GetConfigVariable()});
   WaitUntil([this] { return IsMounted(path()) || !process_->IsRunning(); }, 1min, 5ms);

@@ -11,6 +11,9 @@
 
 namespace stripeflow::test {
 
+// Whether STRIPEFLOW_TEST_ASYNC_IO is set. Each mount without a launcher then gets --async-io.
+bool UsesAsyncIo();
+
 // A `stripeflow mount` process on a temporary directory. Construction throws on failure.
 class TestMount {
  public:
