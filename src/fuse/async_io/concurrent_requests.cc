@@ -41,8 +41,11 @@ Task<WaitingCall> FindOwnCall(Shard& shard, pid_t thread_id, FileId id, const Wr
     is_own_call =
         later_size == 0 && (IsSynchronousWrite(waiting.call.kind) || (write.flags & O_DIRECT) == 0);
   } else if (waiting.wait == TransferWait::kAllRequests) {
-    is_own_call = later_size == 0 || waiting.call.kind != CallKind::kAppend ||
-                  write.data.size() + later_size <= waiting.call.size;
+    const auto includes_later_requests = [&](const TransferArguments& transfer) {
+      return transfer.is_write && write.data.size() + later_size <= transfer.size;
+    };
+    is_own_call = waiting.call.kind != CallKind::kAppend ||
+                  std::ranges::any_of(waiting.call.transfers, includes_later_requests);
   }
   co_return has_transfer&& is_own_call ? waiting : WaitingCall();
 }

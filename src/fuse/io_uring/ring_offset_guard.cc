@@ -96,8 +96,8 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
   const bool is_worker = MayBeRingWorker(thread_id);
   const bool may_start_attempt = context.follows_attempt_poll || !polls_first;
   if (is_worker || thread_id == 0 || (may_start_attempt && MayBeNonblocking(request))) {
-    const OffsetSource source =
-        co_await InspectCaller(shard, request, polls_first ? FindSnapshot(request) : nullptr);
+    const auto snapshot = polls_first ? FindSnapshot(request) : nullptr;
+    const OffsetSource source = co_await InspectCaller(shard, request, snapshot);
     if (source == OffsetSource::kRingFileOffset) {
       co_return MakeError(
           EIO, "on this kernel, io_uring needs an explicit offset instead of -1 for file={}",
