@@ -56,9 +56,9 @@ constexpr bool kNeedsConfirmedEtcd =
 // The exceptions only read, or write what their sender repeats or the servers' snapshots protect.
 template <typename Request>
 constexpr bool kNeedsWitnesses =
-    kIsNoneOf<Request, LookupRequest, ReadDirectoryRequest, ListFilesRequest, GetLayoutsRequest,
-              AppendStateRequest, FindLaterAppendRequest, TruncateStateRequest, GetQuotaRequest,
-              TestLockRequest, ListSilentSessionsRequest, CheckNotMigratedRequest,
+    kIsNoneOf<Request, LookupRequest, PrepareCreateRequest, ReadDirectoryRequest, ListFilesRequest,
+              GetLayoutsRequest, AppendStateRequest, FindLaterAppendRequest, TruncateStateRequest,
+              GetQuotaRequest, TestLockRequest, ListSilentSessionsRequest, CheckNotMigratedRequest,
               CheckNotRestoredRequest, GetMembershipSnapshotRequest, WaitForSnapshotsRequest,
               FileIdFloorRequest, ProgressBarrierRequest, ShutDownRequest, SetDrainingRequest,
               UpdateDomainRequest, ReportSpaceRequest, ReportUnreachableRequest, OpenSessionRequest,
@@ -148,6 +148,8 @@ class RunningService final : public MetaService {
                         views_.settings().GetLeaseDuration()));
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     RouteOperation<GetRequestEpochRequest>("get_request_epoch", GetRequestEpoch);
+    RouteOperation<PrepareCreateRequest>("prepare_create",
+                                         std::bind_front(&DirectoryTree::PrepareCreate, &tree_));
     RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
     RouteOperation<LinkRequest>("link", std::bind_front(&DirectoryTree::Link, &tree_));
     RouteOperation<RemoveRequest>("remove", std::bind_front(&DirectoryTree::Remove, &tree_));

@@ -8,6 +8,7 @@
 #include "protocol/log_position_messages.h"
 #include "protocol/mark_messages.h"
 #include "protocol/meta_append_messages.h"
+#include "protocol/meta_create_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/meta_position_messages.h"
 #include "protocol/meta_restore_messages.h"
@@ -48,13 +49,13 @@ using ServerRequests =
 
 // Every message that a metadata service accepts.
 using MetaRequests =
-    std::tuple<LookupRequest, CreateRequest, RemoveRequest, RenameRequest, ReleaseOrphanRequest,
-               SetAttributesRequest, TruncateRequest, ReadDirectoryRequest, ListFilesRequest,
-               GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest, ReportLoadRequest,
-               GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
-               ListSilentSessionsRequest, SetLockRequest, TestLockRequest, GetClusterViewRequest,
-               RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest,
-               SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest,
+    std::tuple<LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RenameRequest,
+               ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest, ReadDirectoryRequest,
+               ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest,
+               ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest,
+               CloseSessionRequest, ListSilentSessionsRequest, SetLockRequest, TestLockRequest,
+               GetClusterViewRequest, RegisterRequest, GetFileEventsRequest, HeartbeatRequest,
+               ShutDownRequest, SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest,
                DeleteUnknownFileRequest, AcceptRestoreRequest, GetMembershipSnapshotRequest,
                ReportMembershipRequest, WaitForSnapshotsRequest, ReleaseRetainedFilesRequest,
                GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest,

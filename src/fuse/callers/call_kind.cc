@@ -158,7 +158,8 @@ CallKind ClassifyFcntlCommand(int command) {
 SystemCallInfo ClassifyOpen(std::uint64_t path_address, std::uint64_t flags) {
   return {.kind = CallKind::kFileOperation,
           .path_addresses = {path_address},
-          .may_create_file = (flags & O_CREAT) != 0};
+          .may_create_file = (flags & O_CREAT) != 0,
+          .open_flags = static_cast<int>(flags)};
 }
 
 SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
@@ -226,7 +227,7 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_open:
       return ClassifyOpen(call.arguments[0], call.arguments[1]);
     case SYS_creat:
-      return ClassifyOpen(call.arguments[0], O_CREAT);
+      return ClassifyOpen(call.arguments[0], O_CREAT | O_WRONLY | O_TRUNC);
     case SYS_link:
     case SYS_mkdir:
     case SYS_rmdir:

@@ -73,6 +73,7 @@ struct SystemCallInfo {
   std::uint64_t lock_address = 0;                 // Of the struct flock of fcntl.
   std::array<std::uint64_t, 2> path_addresses{};  // Of an open, or both paths of a rename.
   bool may_create_file = false;
+  int open_flags = 0;
 };
 
 // Returns the call that `thread_id` is in now.

@@ -81,6 +81,12 @@ bool KernelDirectories::HasOutdatedName(const FileInfo& directory) const {
          found->second.name != Name(directory.parent, directory.name);
 }
 
+FileId KernelDirectories::FindId(const PathReference& path) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = ids_by_name_.find({path.base, path.path});
+  return found != ids_by_name_.end() ? found->second : 0;
+}
+
 std::optional<PathReference> KernelDirectories::FindPath(FileId id) const {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(id);

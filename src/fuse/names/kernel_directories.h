@@ -29,6 +29,8 @@ class KernelDirectories {
 
   bool Contains(FileId id) const;
   bool HasOutdatedName(const FileInfo& directory) const;
+  // The directory that the kernel has under `path`, or 0.
+  FileId FindId(const PathReference& path) const;
   std::optional<PathReference> FindPath(FileId id) const;
   // The last attributes of a directory that this mount has removed, such as a working directory.
   std::optional<FileInfo> FindRemoved(FileId id) const;

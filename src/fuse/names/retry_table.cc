@@ -7,6 +7,8 @@ namespace {
 
 // The mount is not told when a system call ends, so an entry lasts this long.
 constexpr Duration kEntryLifetime = 5s;
+// Above the time for which a lookup waits for the metadata service by default.
+constexpr Duration kOpenRetryLifetime = 15min;
 
 }  // namespace
 
@@ -19,6 +21,16 @@ bool RetryTable::IsRetrying(pid_t thread_id, TimePoint now) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = retry_expiries_.find(thread_id);
   return entry != retry_expiries_.end() && now < entry->second;
+}
+
+bool RetryTable::MayBeRetryingOpen(pid_t thread_id, TimePoint now) const {
+  return IsRetrying(thread_id, now - kOpenRetryLifetime);
+}
+
+void RetryTable::EndOpenRetry(pid_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  // All threads outside the mount's PID namespace have the id 0.
+  if (thread_id != 0) retry_expiries_.erase(thread_id);
 }
 
 void RetryTable::SaveSnapshot(pid_t thread_id, FileSnapshot snapshot, TimePoint now) {
@@ -53,7 +65,8 @@ bool RetryTable::TrySetState(FileId id, bool is_held, TimePoint now) {
 
 void RetryTable::RemoveExpired(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(retry_expiries_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(retry_expiries_,
+                [&](const auto& entry) { return entry.second + kOpenRetryLifetime <= now; });
   std::erase_if(snapshots_, [&](const auto& entry) { return entry.second.expiry <= now; });
   std::erase_if(deletion_states_, [&](const auto& entry) { return entry.second.expiry <= now; });
 }

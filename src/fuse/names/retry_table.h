@@ -25,6 +25,10 @@ class RetryTable {
   // Call it before a reply of ESTALE.
   void BeginRetry(pid_t thread_id, TimePoint now);
   bool IsRetrying(pid_t thread_id, TimePoint now) const;
+  // IsRetrying, for a repetition that may have waited for much longer. Call EndOpenRetry for each
+  // create request.
+  bool MayBeRetryingOpen(pid_t thread_id, TimePoint now) const;
+  void EndOpenRetry(pid_t thread_id);
   // Call it before the reply to a request that IsRetrying has selected.
   void SaveSnapshot(pid_t thread_id, FileSnapshot snapshot, TimePoint now);
   std::optional<FileSnapshot> FindSnapshot(pid_t thread_id, FileId id, TimePoint now) const;

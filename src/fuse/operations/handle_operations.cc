@@ -187,7 +187,6 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
 Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
                          TimePoint start_time) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach());
   node->kernel_size.RecordOpener(request.caller().pid, flags);
   const std::uint64_t size = node->kernel_size.PrepareCreate(flags);
   const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));

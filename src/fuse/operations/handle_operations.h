@@ -8,7 +8,7 @@ namespace stripeflow::mount {
 Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSettings job,
                   bool accepts_deleted);
 // These two reply to a create request, with a file that it has created since `start_time`, or with
-// one that another mount has created.
+// one that another mount has created. The first leaves the backing file to its caller.
 Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
                          TimePoint start_time);
 Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int flags,

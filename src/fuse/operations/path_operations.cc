@@ -6,6 +6,7 @@
 #include "fuse/mount.h"
 #include "fuse/names/moved_directories.h"
 #include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/create_operations.h"
 #include "fuse/operations/handle_operations.h"
 #include "fuse/operations/job_operations.h"
 #include "fuse/operations/namespace_operations.h"
@@ -122,30 +123,34 @@ void RecordLookup(Mount& mount, const PathReference& path, const FileInfo& file)
 
 Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
   const bool is_retrying = IsRetrying(shard, request);
-  const LookupRequest lookup{.path = std::move(path)};
   for (FileId deleted_id = 0;;) {
-    const TimePoint start_time = shard.loop().Now();
-    const Result<FileInfo> result = co_await shard.link().CallMeta(lookup);
-    shard.mount().hints().RecordSearch(request.caller().pid, lookup.path.base, shard.loop().Now());
-    if (result.status().code() == ENOENT)
-      shard.mount().kernel_directories().RecordRemoval(lookup.path, 0);
+    TimePoint start_time;
+    const Result<FileInfo> result = co_await LookUpName(shard, request, path, start_time);
+    shard.mount().hints().RecordSearch(request.caller().pid, path.base, shard.loop().Now());
+    if (result.status().code() == ENOENT) shard.mount().kernel_directories().RecordRemoval(path, 0);
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, result);
-    const bool is_answered = co_await ReplyIfRenamedConcurrently(shard, request, lookup.path, info);
+    const bool is_answered = co_await ReplyIfRenamedConcurrently(shard, request, path, info);
     if (is_answered) co_return Status();
-    shard.mount().hints().SaveLookup(request.caller().pid, lookup.path, info, start_time,
+    shard.mount().hints().SaveLookup(request.caller().pid, path, info, start_time,
                                      shard.loop().Now());
     // After a restore of etcd, a name can lead to a deleted file for good.
     if (is_retrying && std::exchange(deleted_id, info.id) != info.id) {
       const bool exists = co_await SaveSnapshot(shard, request, info);
       if (!exists) continue;
     }
-    RecordLookup(shard.mount(), lookup.path, info);
+    RecordLookup(shard.mount(), path, info);
     ReplyEntry(shard, request, info, start_time);
     co_return Status();
   }
 }
 
 Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
+  Shard& namespace_shard = shard.mount().GetNamespaceShard();
+  if (&shard != &namespace_shard &&
+      (id == kRootDirectoryId || shard.mount().kernel_directories().Contains(id))) {
+    co_return co_await ContinueOn(namespace_shard, shard, request, GetPathAttributes, id,
+                                  is_for_seek);
+  }
   shard.mount().hints().aliases().RecordUse(id);
   shard.mount().hints().RuleOutRename(request.caller().pid);
   if (const std::optional<FileInfo> directory =
@@ -156,6 +161,16 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
     co_return Status();
   }
   co_await UpdateKernelNamesOfChildren(shard, id);
+  if (&shard == &namespace_shard) {
+    std::optional<FileInfo> directory = co_await PrepareOpen(shard, request, id);
+    if (directory && !shard.mount().kernel_directories().HasOutdatedName(*directory)) {
+      shard.mount().directories().PrepareReply(*directory, shard.loop().Now());
+      const fuse_entry_param entry = MakeEntry(*directory, 0);
+      request.Reply(fuse_reply_attr, &entry.attr, 0.0);
+      co_return Status();
+    }
+  }
+  SF_CO_RETURN_IF_ERROR(co_await WaitForCreation(shard, request, id));
   const std::optional<FileSnapshot> snapshot =
       shard.mount().retries().TakeAttributes(request.caller().pid, id, shard.loop().Now());
   const Status status = co_await GetAttributes(shard, request, id, is_for_seek);
@@ -183,6 +198,7 @@ Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id) {
 
 Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags) {
   shard.mount().hints().aliases().RecordUse(id);
+  SF_CO_RETURN_IF_ERROR(co_await WaitForCreation(shard, request, id));
   const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
   SF_CO_ASSIGN_OR_RETURN(JobSettings job, co_await FindCallerJobs(shard, request));
   if (snapshot && !shard.files().Find(id))
@@ -193,23 +209,15 @@ Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags) {
 
 Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode,
                         int flags) {
-  const bool is_retrying = IsRetrying(shard, request);
-  SF_CO_ASSIGN_OR_RETURN(const JobSettings job, co_await FindCallerJobs(shard, request));
+  const bool is_retrying =
+      shard.mount().retries().MayBeRetryingOpen(request.caller().pid, shard.loop().Now());
   const LookupRequest lookup{.path = path};
   while (true) {
-    const TimePoint start_time = shard.loop().Now();
-    Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
-    if (info.ok()) {
-      // Also in the first attempt, since the call has taken effect and must not be repeated.
-      shard.mount().retries().SaveSnapshot(request.caller().pid, {*info}, shard.loop().Now());
-      shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job,
-                                              start_time);
-      co_return Status();
-    }
-    if (info.status().code() != EEXIST || (flags & O_EXCL) != 0) co_return info.status();
+    const Status status = co_await CreateAndOpen(shard, request, path, mode, flags);
+    if (status.code() != EEXIST || (flags & O_EXCL) != 0) co_return status;
     // Another mount was first. The kernel opens such a file best by itself.
-    if (!is_retrying) co_return Status(ESTALE, info.status().message());
-    info = co_await shard.link().CallMeta(lookup);
+    if (!is_retrying) co_return Status(ESTALE, status.message());
+    const Result<FileInfo> info = co_await shard.link().CallMeta(lookup);
     if (info.status().code() == ENOENT) continue;
     SF_CO_RETURN_IF_ERROR(info);
     if (info->type != FileType::kRegular) {
@@ -219,6 +227,7 @@ Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode
     }
     const bool exists = co_await SaveSnapshot(shard, request, *info);
     if (!exists) continue;
+    SF_CO_ASSIGN_OR_RETURN(const JobSettings job, co_await FindCallerJobs(shard, request));
     shard.mount().GetShard(info->id).Submit(std::move(request), OpenExisting, *info, flags, job);
     co_return Status();
   }

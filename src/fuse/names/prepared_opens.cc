@@ -1,0 +1,109 @@
+#include "fuse/names/prepared_opens.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kActivityLifetime = 1s;
+// Of one thread in one directory, for each kActivityLifetime.
+constexpr int kMaxMissCount = 4;
+// It frees the opens that have ended without a create request.
+constexpr Duration kOpenLifetime = 60s;
+constexpr Duration kLookedUpOpenLifetime = 1s;
+
+}  // namespace
+
+void PreparedOpens::Activity::Record(pid_t thread_id, TimePoint now) {
+  if (std::exchange(last_thread_id_, thread_id) != thread_id) other_expiry_ = last_expiry_;
+  last_expiry_ = now + kActivityLifetime;
+}
+
+bool PreparedOpens::Activity::HasOtherThread(pid_t thread_id, TimePoint now) const {
+  return now < (thread_id == last_thread_id_ ? other_expiry_ : last_expiry_);
+}
+
+bool PreparedOpens::RecordVisit(pid_t thread_id, FileId directory, TimePoint now) {
+  RemoveExpired(now);
+  Directory& entry = directories_[directory];
+  entry.visits.Record(thread_id, now);
+  if (entry.creates.HasOtherThread(thread_id, now)) return true;
+  const auto misses = miss_counts_.find({thread_id, directory});
+  return entry.visits.HasOtherThread(thread_id, now) &&
+         (misses == miss_counts_.end() || misses->second < kMaxMissCount);
+}
+
+void PreparedOpens::RecordCreate(pid_t thread_id, FileId directory, TimePoint now) {
+  RemoveExpired(now);
+  directories_[directory].creates.Record(thread_id, now);
+}
+
+bool PreparedOpens::HasOtherCreator(pid_t thread_id, FileId directory, TimePoint now) const {
+  const auto entry = directories_.find(directory);
+  return entry != directories_.end() && entry->second.creates.HasOtherThread(thread_id, now);
+}
+
+void PreparedOpens::Add(pid_t thread_id, OpenPtr open) {
+  Take(thread_id);
+  opens_by_name_[{open->path.base, open->path.path}].insert(open);
+  opens_[thread_id] = std::move(open);
+}
+
+PreparedOpens::OpenPtr PreparedOpens::Find(pid_t thread_id) const {
+  const auto entry = opens_.find(thread_id);
+  return entry != opens_.end() ? entry->second : nullptr;
+}
+
+PreparedOpens::OpenPtr PreparedOpens::Take(pid_t thread_id) {
+  const auto entry = opens_.extract(thread_id);
+  if (entry.empty()) return nullptr;
+  const OpenPtr& open = entry.mapped();
+  const auto named = opens_by_name_.find({open->path.base, open->path.path});
+  named->second.erase(open);
+  if (named->second.empty()) opens_by_name_.erase(named);
+  return open;
+}
+
+std::vector<PreparedOpens::OpenPtr> PreparedOpens::ListByName(const PathReference& path) const {
+  const auto named = opens_by_name_.find({path.base, path.path});
+  if (named == opens_by_name_.end()) return {};
+  return {named->second.begin(), named->second.end()};
+}
+
+std::vector<PreparedOpens::OpenPtr> PreparedOpens::ListByRevision(Revision view_revision) const {
+  std::vector<OpenPtr> opens;
+  for (const auto& [thread_id, open] : opens_) {
+    const std::optional<FileReservation>& reservation = open->reply.reservation;
+    if (!open->is_fetching && !open->is_looked_up && reservation &&
+        reservation->view_revision == view_revision) {
+      opens.push_back(open);
+    }
+  }
+  return opens;
+}
+
+void PreparedOpens::EndCommit(const PathReference& path) {
+  pending_names_.erase(pending_names_.find({path.base, path.path}));
+  changed_.NotifyAll();
+}
+
+bool PreparedOpens::HasPendingCommit(FileId directory) const {
+  const auto first = pending_names_.lower_bound({directory, ""});
+  return first != pending_names_.end() && first->first == directory;
+}
+
+void PreparedOpens::RemoveExpired(TimePoint now) {
+  if (now < next_removal_time_) return;
+  next_removal_time_ = now + kActivityLifetime;
+  miss_counts_.clear();
+  std::erase_if(directories_, [now](const auto& entry) {
+    return !entry.second.visits.HasOtherThread(0, now) &&
+           !entry.second.creates.HasOtherThread(0, now);
+  });
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, open] : opens_) {
+    if (now >= open->check_time + (open->is_looked_up ? kLookedUpOpenLifetime : kOpenLifetime))
+      thread_ids.push_back(thread_id);
+  }
+  for (const pid_t thread_id : thread_ids) Take(thread_id);
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,363 @@
+#include "fuse/operations/create_operations.h"
+
+#include <filesystem>
+#include <thread>
+
+#include "base/run_on_executor.h"
+#include "base/scope_exit.h"
+#include "fuse/callers/call_kind.h"
+#include "fuse/mount.h"
+#include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/handle_operations.h"
+#include "fuse/operations/job_operations.h"
+#include "fuse/operations/namespace_operations.h"
+
+namespace stripeflow::mount {
+namespace {
+
+using OpenPtr = PreparedOpens::OpenPtr;
+
+// A thread that has sent its request may still be runnable.
+constexpr Duration kCallPollInterval = 20us;
+constexpr int kMaxCallPollCount = 200;
+// After this time, the thread's id may belong to another thread.
+constexpr Duration kMaxUncheckedTime = 1s;
+
+struct OpenArguments {
+  std::filesystem::path path;
+  int flags = 0;
+};
+
+// Returns an empty path unless the thread is in an open with O_CREAT.
+OpenArguments ReadOpenArguments(pid_t thread_id) {
+  SystemCallInfo call = ReadSystemCall(thread_id);
+  for (int count = 0; call.kind == CallKind::kRunning && count < kMaxCallPollCount; ++count) {
+    std::this_thread::sleep_for(kCallPollInterval);
+    call = ReadSystemCall(thread_id);
+  }
+  if (!call.may_create_file) return {};
+  return {ReadPath(thread_id, call.path_addresses[0]), call.open_flags};
+}
+
+// A write-only descriptor cannot be mapped, and a later open attaches the backing file by itself.
+bool NeedsBackingFile(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
+
+// Whether `path` ends in a name, in a directory called `directory_name` or in its base. The walk
+// then makes another lookup request after the one for that directory, which ".." could avoid.
+bool IsPathInDirectory(const std::filesystem::path& path, const std::string& directory_name,
+                       bool may_be_base) {
+  const auto first_name = std::ranges::find_if(path, [](const auto& part) { return part != ".."; });
+  if (std::find(first_name, path.end(), "..") != path.end()) return false;
+  if (!path.has_filename() || path.filename() == "." || path.filename() == "..") return false;
+  const std::filesystem::path parent = path.parent_path().lexically_normal();
+  return parent.empty() || parent == "." ? may_be_base : parent.filename() == directory_name;
+}
+
+std::string FindDirectoryName(Shard& shard, FileId directory) {
+  if (directory == kRootDirectoryId) {
+    return std::filesystem::path(shard.mount().connection().hidden_directory)
+        .parent_path()
+        .filename();
+  }
+  return shard.mount().kernel_directories().FindPath(directory).value_or(PathReference()).path;
+}
+
+// The kernel repeats an open only once, so that attempt must not be able to fail with ESTALE.
+bool MayDeferCommit(Shard& shard, pid_t thread_id) {
+  return thread_id != 0 &&
+         !shard.mount().retries().MayBeRetryingOpen(thread_id, shard.loop().Now());
+}
+
+Task<BackingId> RegisterBackingFile(Shard& shard, FileId id) {
+  BackingConnection* backing = shard.mount().connection().backing;
+  if (backing == nullptr) co_return nullptr;
+  const auto register_file = [backing, id] { return backing->RegisterFile(id); };
+  const Result<BackingId> result =
+      co_await RunOnExecutor(shard.loop(), shard.executor(), register_file);
+  co_return result.ok() ? *result : nullptr;
+}
+
+Task<Status> FetchName(Shard& shard, OpenPtr open) {
+  open->is_fetching = true;
+  Status status(ECANCELED, "the lookup was cancelled");
+  const ScopeExit end_fetch([&] {
+    open->is_fetching = false;
+    open->is_outdated |= !status.ok();
+    shard.prepared_opens().changed().NotifyAll();
+  });
+  open->start_time = shard.loop().Now();
+  const PrepareCreateRequest prepare{open->path.base,
+                                     open->path.path,
+                                     {shard.options().stripe_size, shard.options().stripe_count}};
+  Result<PrepareCreateReply> reply = co_await shard.link().CallMeta(prepare);
+  if (reply.ok()) {
+    open->reply = std::move(*reply);
+    open->backing_id = nullptr;
+    if (open->reply.reservation && open->needs_backing_file)
+      open->backing_id = co_await RegisterBackingFile(shard, open->reply.reservation->id);
+  }
+  status = reply.status();
+  co_return status;
+}
+
+// Returns the open that `thread_id` is in, if that has still to look up a name in `directory`.
+Task<OpenPtr> FindCurrentOpen(Shard& shard, pid_t thread_id, FileId directory) {
+  PreparedOpens& opens = shard.prepared_opens();
+  const OpenPtr open = opens.Find(thread_id);
+  if (!open || open->is_looked_up || open->path.base != directory) co_return nullptr;
+  if (shard.loop().Now() >= open->check_time + kMaxUncheckedTime) {
+    const auto read_path = [thread_id] { return ReadOpenArguments(thread_id).path; };
+    const std::filesystem::path path =
+        co_await RunOnExecutor(shard.loop(), shard.job_executor(), read_path);
+    if (path.filename() != open->path.path) co_return nullptr;
+    open->check_time = shard.loop().Now();
+  }
+  while (open->is_fetching) co_await opens.changed().Wait();
+  co_return open;
+}
+
+// Returns null unless the caller is in an open with O_CREAT of a name in `directory`.
+Task<OpenPtr> InspectCaller(Shard& shard, const Request& request, FileId directory,
+                            const std::string& name) {
+  const auto inspect = [&jobs = shard.mount().jobs(), caller = request.caller(), directory,
+                        directory_name = name.empty() ? FindDirectoryName(shard, directory) : name,
+                        may_be_base = name.empty(), now = shard.loop().Now()]() -> OpenPtr {
+    const auto [path, flags] = ReadOpenArguments(caller.pid);
+    if (!IsPathInDirectory(path, directory_name, may_be_base)) return nullptr;
+    Result<JobSettings> job = jobs.FindJobs(caller);
+    if (!job.ok()) return nullptr;
+    return std::make_shared<PreparedOpen>(
+        PreparedOpen{.path = {directory, path.filename()},
+                     .caller = DescribeCaller(caller),
+                     .job = std::move(*job),
+                     .needs_backing_file = NeedsBackingFile(flags),
+                     .check_time = now});
+  };
+  return RunOnExecutor(shard.loop(), shard.job_executor(), inspect);
+}
+
+// A walk that the kernel ends with EACCES would leave the result for a later system call.
+bool WillLookUp(Shard& shard, const PreparedOpen& open) {
+  FileInfo directory = open.reply.directory;
+  shard.mount().directories().PrepareReply(directory, shard.loop().Now());
+  return !open.caller->has_unknown_groups && CheckEntryCreation(*open.caller, directory).ok();
+}
+
+Result<FileInfo> GetLookupResult(const PreparedOpen& open) {
+  if (open.reply.file) return *open.reply.file;
+  return MakeSystemError(open.path.path, ENOENT);
+}
+
+// The opens of one name that began before the lookup of `open` can use the file that it has found.
+void ShareFile(PreparedOpens& opens, const PreparedOpen& open) {
+  for (const OpenPtr& other : opens.ListByName(open.path)) {
+    if (other->is_fetching || other->start_time >= open.start_time) continue;
+    other->start_time = open.start_time;
+    other->reply = open.reply;
+    other->is_outdated = false;
+  }
+}
+
+// Each change of a name through this mount starts with its lookup.
+void MarkOutdated(PreparedOpens& opens, const PathReference& path) {
+  for (const OpenPtr& other : opens.ListByName(path)) other->is_outdated = true;
+}
+
+Task<Status> OpenNewFile(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
+                         TimePoint start_time, std::shared_ptr<FileCreation> creation,
+                         BackingId backing_id) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  if (creation->thread_id != 0) node->creation = std::move(creation);
+  if (NeedsBackingFile(flags))
+    SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach(std::move(backing_id)));
+  co_return co_await OpenCreated(shard, request, std::move(info), flags, std::move(job),
+                                 start_time);
+}
+
+// The call has taken effect, so it must not be repeated if another mount deletes the file.
+void SaveCreatedFile(Shard& shard, pid_t thread_id, const FileInfo& info) {
+  shard.mount().retries().SaveSnapshot(thread_id, {info}, shard.loop().Now());
+}
+
+// The commit of PreparedOpens::BeginCommit. `creation` belongs to the shard of the reserved id.
+Task<Status> CommitCreate(Shard& shard, CreateRequest create, int flags,
+                          std::shared_ptr<FileCreation> creation) {
+  PreparedOpens& opens = shard.prepared_opens();
+  const Result<CreateReply> reply = co_await SendCreate(shard, create);
+  shard.mount().hints().ForgetDirectory(create.path.base);
+  opens.EndCommit(create.path);
+  const int error = reply.status().code();
+  Result<FileInfo> outcome = Status(ESTALE, reply.status().message());
+  if (reply.ok()) {
+    outcome = reply->file;
+    SaveCreatedFile(shard, creation->thread_id, reply->file);
+  } else if (error == kPreconditionError) {
+    // They would all fail in the same way, and then commit one at a time.
+    for (const OpenPtr& open : opens.ListByRevision(create.reservation->view_revision))
+      shard.RunDetached(FetchName(shard, open));
+  } else if (error != EEXIST || (flags & O_EXCL) != 0) {
+    outcome = reply.status();
+  }
+  shard.mount().GetShard(create.reservation->id).Post([creation, outcome] {
+    creation->outcome = outcome;
+    creation->finished.NotifyAll();
+  });
+  co_return Status();
+}
+
+void DeferCreate(Shard& shard, Request& request, PreparedOpen& open, mode_t mode, int flags) {
+  CreateRequest create =
+      MakeCreateRequest(shard, open.path, FileType::kRegular, mode, *open.caller);
+  create.reservation = open.reply.reservation;
+  FileInfo info{.id = create.reservation->id,
+                .mode = create.mode,
+                .uid = create.uid,
+                .gid = create.gid,
+                .parent = open.path.base,
+                .name = open.path.path,
+                .layout = create.reservation->layout};
+  InheritGroup(open.reply.directory, create.caller, info);
+  Shard& owner = shard.mount().GetShard(info.id);
+  const auto creation = std::make_shared<FileCreation>(owner.loop(), request.caller().pid);
+  shard.mount().hints().ForgetLookup(request.caller().pid);
+  shard.prepared_opens().BeginCommit(open.path);
+  owner.Submit(std::move(request), OpenNewFile, info, flags, open.job, shard.loop().Now(), creation,
+               open.backing_id);
+  shard.RunDetached(CommitCreate(shard, std::move(create), flags, creation));
+}
+
+// `name` is that of `directory` in a lookup request, or empty for a getattr request.
+Task<std::optional<FileInfo>> PrepareOpenIn(Shard& shard, const Request& request, FileId directory,
+                                            std::string name) {
+  PreparedOpens& opens = shard.prepared_opens();
+  const pid_t thread_id = request.caller().pid;
+  OpenPtr open = co_await FindCurrentOpen(shard, thread_id, directory);
+  if (!open) {
+    if (!MayDeferCommit(shard, thread_id) ||
+        !opens.RecordVisit(thread_id, directory, shard.loop().Now())) {
+      co_return std::nullopt;
+    }
+    open = co_await InspectCaller(shard, request, directory, name);
+    if (!open) {
+      opens.RecordMiss(thread_id, directory);
+      co_return std::nullopt;
+    }
+    open->is_outdated = opens.IsCommitPending(open->path);
+    opens.Add(thread_id, open);
+    std::ignore = co_await FetchName(shard, open);
+  }
+  if (open->reply.directory.id == directory && WillLookUp(shard, *open))
+    co_return open->reply.directory;
+  opens.Take(thread_id);
+  co_return std::nullopt;
+}
+
+Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathReference path,
+                                   TimePoint& start_time) {
+  PreparedOpens& opens = shard.prepared_opens();
+  const pid_t thread_id = request.caller().pid;
+  OpenPtr open = co_await FindCurrentOpen(shard, thread_id, path.base);
+  if (open && open->path.path != path.path) open = nullptr;
+  opens.Take(thread_id);
+  // ENOENT would make the kernel drop the name of the file that it is opening.
+  while (opens.IsCommitPending(path)) co_await opens.changed().Wait();
+  if (open) {
+    if (open->is_outdated) {
+      SF_CO_RETURN_IF_ERROR(co_await FetchName(shard, open));
+      if (open->reply.file) ShareFile(opens, *open);
+    }
+  } else {
+    MarkOutdated(opens, path);
+    start_time = shard.loop().Now();
+    if (!MayDeferCommit(shard, thread_id) ||
+        !opens.HasOtherCreator(thread_id, path.base, start_time)) {
+      const LookupRequest lookup{.path = std::move(path)};
+      co_return co_await shard.link().CallMeta(lookup);
+    }
+    open = std::make_shared<PreparedOpen>(PreparedOpen{.path = std::move(path)});
+    SF_CO_RETURN_IF_ERROR(co_await FetchName(shard, open));
+  }
+  start_time = open->start_time;
+  if (open->reply.reservation) {
+    open->is_looked_up = true;
+    open->check_time = shard.loop().Now();
+    opens.Add(thread_id, open);
+  }
+  co_return GetLookupResult(*open);
+}
+
+}  // namespace
+
+Task<std::optional<FileInfo>> PrepareOpen(Shard& shard, const Request& request, FileId directory) {
+  return PrepareOpenIn(shard, request, directory, /*name=*/"");
+}
+
+Task<Result<FileInfo>> LookUpName(Shard& shard, const Request& request, PathReference path,
+                                  TimePoint& start_time) {
+  Task<Result<FileInfo>> lookup = ResolveName(shard, request, path, start_time);
+  lookup.Start();
+  // The name usually still leads to this directory, so the two calls can overlap.
+  const FileId known_id = shard.mount().kernel_directories().FindId(path);
+  if (known_id != 0) co_await PrepareOpenIn(shard, request, known_id, path.path);
+  Result<FileInfo> file = co_await lookup;
+  const FileId directory = file.ok() && file->type == FileType::kDirectory ? file->id : 0;
+  if (directory == known_id) co_return file;
+  if (known_id != 0) shard.prepared_opens().Take(request.caller().pid);
+  if (directory != 0) co_await PrepareOpenIn(shard, request, directory, path.path);
+  co_return file;
+}
+
+Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, mode_t mode,
+                           int flags) {
+  PreparedOpens& opens = shard.prepared_opens();
+  const fuse_ctx caller = request.caller();
+  const OpenPtr open = opens.Take(caller.pid);
+  MarkOutdated(opens, path);
+  opens.RecordCreate(caller.pid, path.base, shard.loop().Now());
+  const bool is_deferred = open && open->is_looked_up && HaveEqualFields(open->path, path) &&
+                           MayDeferCommit(shard, caller.pid);
+  shard.mount().retries().EndOpenRetry(caller.pid);
+  if (is_deferred) {
+    if (!open->caller) {
+      SF_CO_ASSIGN_OR_RETURN(open->job, co_await FindCallerJobs(shard, request));
+      open->caller = DescribeCaller(caller);
+    }
+    DeferCreate(shard, request, *open, mode, flags);
+    co_return Status();
+  }
+  SF_CO_ASSIGN_OR_RETURN(const JobSettings job, co_await FindCallerJobs(shard, request));
+  const TimePoint start_time = shard.loop().Now();
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await CreateFile(shard, request, path, mode));
+  SaveCreatedFile(shard, caller.pid, info);
+  Shard& owner = shard.mount().GetShard(info.id);
+  const auto creation = std::make_shared<FileCreation>(owner.loop(), caller.pid);
+  creation->outcome = info;
+  owner.Submit(std::move(request), OpenNewFile, info, flags, job, start_time, creation,
+               BackingId());
+  co_return Status();
+}
+
+Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id) {
+  const std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (!node || !node->creation) co_return Status();
+  const std::shared_ptr<FileCreation> creation = node->creation;
+  const bool is_creator = creation->thread_id == request.caller().pid && node->open_count != 0;
+  if (is_creator) {
+    request.SetIoCall({.name = "create", .file = id, .kind = IoCallKind::kMetadata});
+    // A program that repeats the open after EINTR would get EEXIST.
+    request.SetInterruptPolicy(InterruptPolicy::kFatalSignal);
+  }
+  while (!creation->outcome) co_await creation->finished.Wait();
+  const Result<FileInfo>& outcome = *creation->outcome;
+  // After a timeout, the commit may have been applied.
+  if (!outcome.ok() && outcome.status().code() != ETIMEDOUT) node->is_unlinked = true;
+  if (!is_creator) co_return Status();
+  node->creation = nullptr;
+  SF_CO_RETURN_IF_ERROR(outcome);
+  node->UpdatePermissions(*outcome);
+  // The permission check needs no size.
+  SaveLookupResult(shard, request, *node, {.info = *outcome, .is_new_file = true});
+  co_return Status();
+}
+
+}  // namespace stripeflow::mount

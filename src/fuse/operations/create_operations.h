@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "fuse/shard.h"
+
+// The kernel holds a directory's lock during the lookup and the create request of an open with
+// O_CREAT. If several threads use the directory, neither request waits for the metadata service:
+//
+// 1. While the path walk asks for the directory, the mount reads the last component from the
+//    thread's system call, looks it up, and reserves a file id.
+// 2. That result answers the lookup, and the reserved id the create request.
+// 3. The commit runs after that reply. The getattr request of the kernel's permission check, which
+//    holds no lock, waits for it and reports its error.
+//
+// Without step 1, the lookup reserves the id. See specs/deferred_create.pml and
+// journal/parallel-creates.md. Except for the last, these functions run on the namespace shard.
+namespace stripeflow::mount {
+
+// Await it before the reply to a getattr request for `directory`. If the caller is about to open a
+// file there with O_CREAT, it returns attributes that were read during that system call.
+Task<std::optional<FileInfo>> PrepareOpen(Shard& shard, const Request& request, FileId directory);
+
+// Returns the result for a lookup request. It was read after `start_time`. For a directory,
+// this includes PrepareOpen.
+Task<Result<FileInfo>> LookUpName(Shard& shard, const Request& request, PathReference path,
+                                  TimePoint& start_time);
+
+// Serves a create request. Returns EEXIST if it finds the name before its reply.
+Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, mode_t mode,
+                           int flags);
+
+// Waits until the file has been committed, if this mount is creating it. A failed commit is an
+// error for its creator only.
+Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id);
+
+}  // namespace stripeflow::mount

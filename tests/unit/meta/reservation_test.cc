@@ -1,0 +1,76 @@
+#include <sys/stat.h>
+
+#include "protocol/meta_create_messages.h"
+#include "protocol/meta_watermark_messages.h"
+#include "unit/meta/meta_fixture.h"
+
+namespace stripeflow::meta {
+namespace {
+
+class ReservationTest : public MetaFixture {
+ protected:
+  ReservationTest() { StartServers(4); }
+
+  PrepareCreateReply Prepare(const std::string& name) {
+    return *Call(PrepareCreateRequest{kRootDirectoryId, name});
+  }
+  Result<CreateReply> Commit(const std::string& name, const FileReservation& reservation) {
+    return Call(CreateRequest{.path = {.path = name}, .reservation = reservation});
+  }
+};
+
+TEST_F(ReservationTest, AnyServiceCreatesTheFileWithItsReservedIdAndLayout) {
+  for (std::size_t index = 0; index < kServiceCount; ++index) {
+    const std::string name = std::to_string(index);
+    const FileReservation reservation = Prepare(name).reservation.value();
+    EXPECT_EQ(LookUp(name).status().code(), ENOENT);
+    const auto client = StartClient("host" + name, index);
+    const CreateRequest create{.path = {.path = name}, .reservation = reservation};
+    ASSERT_TRUE(RunTask(client->meta.Call(create, GetDeadline())).ok());
+    const PrepareCreateReply reply = Prepare(name);
+    EXPECT_FALSE(reply.reservation);
+    EXPECT_EQ(reply.file.value().id, reservation.id);
+    EXPECT_EQ(Encode(reply.file->layout), Encode(reservation.layout));
+    EXPECT_EQ(Encode(reply.directory), Encode(*LookUp("/")));
+  }
+}
+
+TEST_F(ReservationTest, ANameAndAnIdAreTakenOnlyOnce) {
+  const FileReservation first = Prepare("f").reservation.value();
+  const FileReservation second = Prepare("f").reservation.value();
+  EXPECT_NE(first.id, second.id);
+  ASSERT_TRUE(Commit("f", first).ok());
+  EXPECT_EQ(Commit("f", second).status().code(), EEXIST);
+  EXPECT_EQ(Commit("g", first).status().code(), EINVAL);
+  EXPECT_EQ(Commit("g", {.id = kRootDirectoryId}).status().code(), EINVAL);
+  EXPECT_THAT(ListNames("/"), testing::ElementsAre("f"));
+}
+
+TEST_F(ReservationTest, AnIdBelowTheFloorIsRefused) {
+  const FileReservation reservation = Prepare("f").reservation.value();
+  const FileId floor = Call(FileIdFloorRequest{.must_be_current = true})->floor;
+  ASSERT_GT(floor, reservation.id);
+  EXPECT_EQ(Commit("f", reservation).status().code(), kPreconditionError);
+  EXPECT_GE(Commit("f", Prepare("f").reservation.value())->file.id, floor);
+}
+
+TEST_F(ReservationTest, AChangeOfTheDirectoryOutdatesIt) {
+  const SetAttributesRequest changes[] = {{.file = kRootDirectoryId, .mode = S_ISGID | 0777},
+                                          {.file = kRootDirectoryId, .striping = Striping{0, 1}}};
+  for (const SetAttributesRequest& change : changes) {
+    const FileReservation reservation = Prepare("f").reservation.value();
+    ASSERT_TRUE(RunTask(client_->meta.SetAttributes(change, GetDeadline())).ok());
+    EXPECT_EQ(Commit("f", reservation).status().code(), kPreconditionError);
+  }
+}
+
+TEST_F(ReservationTest, BadNamesAndDirectoriesAreRefused) {
+  const FileId file = Create("/f")->id;
+  EXPECT_EQ(GetCode(PrepareCreateRequest{file, "g"}), ENOTDIR);
+  EXPECT_EQ(GetCode(PrepareCreateRequest{file + 1, "g"}), ENOENT);
+  EXPECT_EQ(GetCode(PrepareCreateRequest{kRootDirectoryId, ""}), EINVAL);
+  EXPECT_EQ(GetCode(PrepareCreateRequest{kRootDirectoryId, std::string(256, 'x')}), ENAMETOOLONG);
+}
+
+}  // namespace
+}  // namespace stripeflow::meta
