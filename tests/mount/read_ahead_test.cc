@@ -45,6 +45,32 @@ TEST_F(MountReadAheadTest, ASequentialReaderSeesEachWriteOfItsOwnMount) {
   ExpectReadsToFollow(GetPath(""));
 }
 
+TEST_F(MountReadAheadTest, AReaderWithLargeCallsSeesEachChangeOfEitherMount) {
+  for (const std::size_t call_size : {128 * kKiB + 1, kMiB, 3 * kMiB - 1}) {
+    for (const std::string& writer_path : {GetPath("file"), GetSecondPath("file")}) {
+      SCOPED_TRACE(fmt::format("call_size={} writer_path={}", call_size, writer_path));
+      std::string text = GenerateText(8 * call_size + 5, call_size);
+      ::unlink(writer_path.c_str());
+      WriteWholeFile(GetSecondPath("file"), text);
+      std::this_thread::sleep_for(300ms);
+      const FileDescriptor reader = OpenFile(GetPath("file"), O_RDONLY);
+      std::string data(call_size, '?');
+      for (std::size_t offset = 0; offset < text.size(); offset += call_size) {
+        if (offset == 6 * call_size) {
+          const FileDescriptor writer = OpenFile(writer_path);
+          WriteAt(writer, static_cast<off_t>(offset + call_size / 2), "written");
+          text.replace(offset + call_size / 2, 7, "written");
+          text.resize(text.size() - 9);
+          ASSERT_EQ(::ftruncate(writer.get(), std::ssize(text)), 0);
+        }
+        const std::string expected = text.substr(offset, call_size);
+        ASSERT_EQ(::read(reader.get(), data.data(), call_size), std::ssize(expected));
+        ASSERT_TRUE(data.starts_with(expected)) << "offset=" << offset;
+      }
+    }
+  }
+}
+
 // Counts the threads of `pid` that have SCHED_IDLE, or fewer CPUs than its first thread.
 int CountRestrictedThreads(pid_t pid) {
   const auto count_cpus = [](pid_t thread_id) {

@@ -1,3 +1,4 @@
+#include "client/call.h"
 #include "protocol/query_messages.h"
 #include "simulation/scenario.h"
 
@@ -105,6 +106,63 @@ TEST_P(ReadAheadTest, StridedReadsFetchNothingAheadAndDelayNoWrite) {
   EXPECT_EQ(scenario_->client(kReader).statistics().read_byte_count,
             kFileSize / kStripeSize * kReadSize);
   EXPECT_LT(OverwriteFile(kWriter), kReadLeaseTerm / 2);
+}
+
+// The kernel splits each call into requests, and the mount announces the call's extent.
+class LargeCallReadAheadTest : public ReadAheadTest {
+ protected:
+  static constexpr std::uint64_t kRequestSize = 5 * kStripeSize;
+  static constexpr std::uint64_t kCallSize = 3 * kRequestSize;
+
+  ClientEngine& engine() { return scenario_->client(kReader).engine(); }
+  EngineFilePtr OpenFile() {
+    EngineFilePtr file = *ClientEngine::OpenFile(file_->handle);
+    SF_EXPECT_OK(scenario_->Run(engine().GetSize(file, GetDeadline())));
+    return file;
+  }
+  TimePoint GetDeadline() { return scenario_->client(kReader).loop().Now() + kLongTimeout; }
+
+  // Returns how many of the call's requests waited for a server.
+  int ReadCall(const EngineFilePtr& file, std::uint64_t offset) {
+    int wait_count = 0;
+    for (Extent request{offset, kRequestSize}; request.offset < offset + kCallSize;
+         request.offset = request.end()) {
+      if (file->read_streams.BeginAnnouncement(request, kStripeSize,
+                                               scenario_->client(kReader).loop().Now()))
+        file->read_streams.AnnounceCall({offset, kCallSize});
+      ByteVector data(kRequestSize);
+      const Duration time = scenario_->MeasureTime([&] {
+        SF_EXPECT_OK(scenario_->Run(engine().Read(file, {{request.offset, data}}, GetDeadline())));
+      });
+      if (time != Duration::zero()) ++wait_count;
+      EXPECT_TRUE(data == scenario_->Read(*file_, request, kWriter));
+    }
+    return wait_count;
+  }
+};
+SF_INSTANTIATE_REDUNDANCY_TEST(LargeCallReadAheadTest);
+
+TEST_P(LargeCallReadAheadTest, AStridedReaderWaitsOnceForEachCallAndFetchesNothingPastIt) {
+  const EngineFilePtr file = OpenFile();
+  EXPECT_EQ(ReadCall(file, 0), 1);
+  EXPECT_EQ(ReadCall(file, 2 * kCallSize), 1);
+  EXPECT_EQ(engine().statistics().read_byte_count, 2 * kCallSize);
+}
+
+TEST_P(LargeCallReadAheadTest, ASequentialReaderStopsWaitingAndStillSeesAWrite) {
+  const EngineFilePtr file = OpenFile();
+  ReadCall(file, 0);
+  ReadCall(file, kCallSize);
+  EXPECT_EQ(ReadCall(file, 2 * kCallSize), 0);
+  OverwriteFile(kWriter);
+  ReadCall(file, 3 * kCallSize);
+}
+
+TEST_P(LargeCallReadAheadTest, ManyReadersMakeTheirOwnCalls) {
+  const std::array files = {OpenFile(), OpenFile(), OpenFile()};
+  ReadCall(files[0], 0);
+  ReadCall(files[1], kCallSize);
+  EXPECT_EQ(ReadCall(files[2], 3 * kCallSize), 3);
 }
 
 TEST_P(ReadAheadTest, APausedReaderDelaysAWriteByOneTermAndThenSeesIt) {

@@ -2,25 +2,49 @@
 
 #include <algorithm>
 
+#include "protocol/query_messages.h"
+
 namespace stripeflow::client {
 namespace {
 
-// A larger read spends little of its time on the round trip.
-constexpr std::uint64_t kMaxReadBlockCount = 4;
-// A program that reads a header and then writes should take no lease.
-constexpr std::uint64_t kMinStreamReadCount = 3;
 // The blocks that stay behind a stream, for a reader that steps back.
 constexpr std::uint64_t kKeptBlockCount = 4;
 // A file's data is dropped this long after its last use. That also ends a suspension.
 constexpr Duration kIdleTime = 1s;
 constexpr Duration kMaxBlockAge = 5s;
+// More keep the disks busy by themselves, and their own calls can bypass a slow one.
+constexpr std::size_t kMaxLargeReaderCount = 2;
+// A reader of large calls waits for the first fetch, and the others arrive meanwhile.
+constexpr std::uint64_t kLargeFetchSize = 4 * kMiB;
 
-void AdvanceStream(ReadStream& stream, CachedFile& file, Extent extent, std::uint64_t block_size) {
+bool ShouldFetch(const ReadStream& stream, Extent extent) {
+  return stream.read_count >= ReadStream::kMinReadCount || stream.call.end() > extent.end();
+}
+
+// Fetches the rest of the current call. Only a stream of several calls fetches past it.
+void FetchForLargeCalls(ReadStream& stream, CachedFile& file, Extent extent,
+                        std::uint64_t max_window_size) {
+  const std::uint64_t rest_size = stream.call.end() - std::min(stream.call.end(), extent.end());
+  const std::uint64_t guessed_size =
+      stream.SpansSeveralCalls() ? (stream.end - stream.start) / 2 : 0;
+  stream.window_size =
+      std::clamp<std::uint64_t>(std::max(rest_size, guessed_size), 1, max_window_size);
+  const std::uint64_t window_end =
+      extent.end() + (rest_size + guessed_size != 0 ? stream.window_size : 0);
+  if (!file.HasBlock(extent.offset) || !file.HasBlock(extent.end() - 1))
+    stream.fetch_end = extent.offset;
+  const std::uint64_t min_fetch_size = std::min(kLargeFetchSize, stream.window_size / 4);
+  while (stream.fetch_end < window_end &&
+         (window_end - stream.fetch_end >= min_fetch_size || window_end == stream.call.end())) {
+    const Extent range{stream.fetch_end, std::min(kLargeFetchSize, window_end - stream.fetch_end)};
+    stream.fetch_end = file.StartFetches(range);
+    if (stream.fetch_end < range.end()) break;
+  }
+}
+
+void FetchForSmallCalls(ReadStream& stream, CachedFile& file, Extent extent,
+                        std::uint64_t block_size) {
   if (stream.window_size == 0) stream.window_size = std::max(2 * block_size, extent.size);
-  const std::uint64_t drop_end =
-      extent.offset - std::min(extent.offset, kKeptBlockCount * block_size);
-  if (drop_end > stream.drop_end)
-    file.DropBlocksBetween(std::exchange(stream.drop_end, drop_end), drop_end);
   if (file.IsCongested()) {
     stream.window_size = 2 * block_size;
     // One block still serves several smaller reads with one disk operation.
@@ -40,28 +64,40 @@ Task<bool> ReadAhead::Read(EngineFilePtr file, ReadExtent target, TimePoint dead
   const std::uint64_t max_window_size = engine_.servers.options().read_ahead_size;
   const std::uint64_t block_size = CachedFile::GetBlockExtent(file->handle.layout, 0).size;
   const Extent extent{target.offset, target.data.size()};
-  if (max_window_size == 0 || extent.size == 0 || extent.size > kMaxReadBlockCount * block_size ||
-      extent.offset > kMaxFileSize - extent.size) {
+  if (max_window_size == 0 || extent.size == 0 || extent.offset > kMaxFileSize - extent.size) {
     co_return false;
   }
   ReadStream& stream = file->read_streams.RecordRead(extent, block_size);
+  const TimePoint now = engine_.servers.loop().Now();
   const auto entry = entries_.find(file->handle.id);
-  const bool is_cached = entry != entries_.end() && entry->second.file->HasBlock(extent.offset);
-  if (!is_cached && (stream.read_count < kMinStreamReadCount || file->known_size.size == 0)) {
-    co_return false;
+  const bool is_large = IsLargeRead(extent.size, block_size);
+  if (!is_large && extent.offset >= stream.call.end() && stream.call.size != 0) {
+    stream.call = {};
+    stream.window_size = std::min(stream.window_size, max_window_size);
   }
+  if (is_large) {
+    if (stream.call.size == 0) co_return false;
+    if (!RecordLargeReader(*file) ||
+        (entry != entries_.end() && entry->second.file->IsCongested())) {
+      file->read_streams.DelayAnnouncements(now);
+      co_return false;
+    }
+    // The reader's own call then bypasses a home that does not answer.
+    deadline = std::min(deadline, now + kReadLeaseTerm);
+  }
+  const bool is_cached = entry != entries_.end() && entry->second.file->HasBlock(extent.offset);
+  if (!is_cached && (!ShouldFetch(stream, extent) || file->known_size.size == 0)) co_return false;
   const std::shared_ptr<CachedFile> cached_file = GetFile(file->handle);
   if (!cached_file) co_return false;
   cached_file->known_size().Merge(file->known_size.truncate_revision, file->known_size.size);
-  if (stream.read_count >= kMinStreamReadCount)
-    AdvanceStream(stream, *cached_file, extent, block_size);
+  AdvanceStream(stream, *cached_file, extent, block_size);
   if (!cached_file->HasBlock(extent.end() - 1)) co_return false;
 
   const std::uint64_t stream_start = stream.start;
   bool has_waited = false;
   const bool is_filled = co_await cached_file->Read(target, deadline, has_waited);
   // The window grows until it hides the latency, but wastes no more than the stream has read.
-  if (has_waited && stream.window_size != 0 && stream.start == stream_start) {
+  if (has_waited && !is_large && stream.window_size != 0 && stream.start == stream_start) {
     const std::uint64_t limit = std::min(max_window_size, stream.end - stream.start);
     stream.window_size = std::max(stream.window_size, std::min(2 * stream.window_size, limit));
   }
@@ -81,9 +117,8 @@ std::optional<LeasedBytes> ReadAhead::ReadLeasedBytes(const EngineFilePtr& file,
   const std::uint64_t block_size = CachedFile::GetBlockExtent(file->handle.layout, 0).size;
   ReadStream& stream = file->read_streams.RecordRead(extent, block_size);
   const std::shared_ptr<CachedFile> cached_file = GetFile(file->handle);
-  if (stream.read_count >= kMinStreamReadCount) {
+  if (stream.call.size == 0 || RecordLargeReader(*file))
     AdvanceStream(stream, *cached_file, extent, block_size);
-  }
   return block;
 }
 
@@ -99,6 +134,30 @@ std::shared_ptr<CachedFile> ReadAhead::GetFile(const FileHandle& handle) {
   if (!entry.file->is_usable()) return nullptr;
   entry.last_use_time = engine_.servers.loop().Now();
   return entry.file;
+}
+
+bool ReadAhead::RecordLargeReader(const EngineFile& file) {
+  const TimePoint now = engine_.servers.loop().Now();
+  // Further entries would not change the result.
+  if (large_read_times_.size() <= kMaxLargeReaderCount || large_read_times_.contains(&file))
+    large_read_times_[&file] = now;
+  std::erase_if(large_read_times_,
+                [now](const auto& entry) { return entry.second + kIdleTime <= now; });
+  return large_read_times_.size() <= kMaxLargeReaderCount;
+}
+
+void ReadAhead::AdvanceStream(ReadStream& stream, CachedFile& file, Extent extent,
+                              std::uint64_t block_size) const {
+  const std::uint64_t drop_end =
+      extent.offset - std::min(extent.offset, kKeptBlockCount * block_size);
+  if (drop_end > stream.drop_end)
+    file.DropBlocksBetween(std::exchange(stream.drop_end, drop_end), drop_end);
+  if (!ShouldFetch(stream, extent)) return;
+  if (stream.call.size == 0) return FetchForSmallCalls(stream, file, extent, block_size);
+  // Half of the cache is left for small reads.
+  const std::uint64_t cache_share = engine_.servers.options().read_ahead_cache_size / 2 /
+                                    std::max<std::size_t>(large_read_times_.size(), 1);
+  if (!file.IsCongested()) FetchForLargeCalls(stream, file, extent, cache_share);
 }
 
 void ReadAhead::RemoveUnusedData() {

@@ -7,7 +7,7 @@
 
 namespace stripeflow::client {
 
-// Decides what one engine fetches ahead of its small sequential reads, and for how long it keeps
+// Decides what one engine fetches ahead of its sequential reads, and for how long it keeps
 // it.
 class ReadAhead {
  public:
@@ -29,11 +29,16 @@ class ReadAhead {
 
   // Returns null while read-ahead is suspended for the file.
   std::shared_ptr<CachedFile> GetFile(const FileHandle& handle);
+  // Returns false if there are so many readers of large calls that they need no read-ahead.
+  bool RecordLargeReader(const EngineFile& file);
+  void AdvanceStream(ReadStream& stream, CachedFile& file, Extent extent,
+                     std::uint64_t block_size) const;
   void RemoveUnusedData();
 
   EngineContext& engine_;
   std::size_t cached_size_ = 0;
   std::map<FileId, Entry> entries_;
+  std::map<const EngineFile*, TimePoint> large_read_times_;  // The latest of each recent reader.
   Timer timer_;
 };
 

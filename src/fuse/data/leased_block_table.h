@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <array>
 #include <atomic>
 #include <mutex>
@@ -9,18 +11,25 @@
 
 namespace stripeflow::mount {
 
+// The answer to a read, which may span several blocks.
+struct LeasedReply {
+  std::vector<iovec> buffers;
+  std::vector<std::shared_ptr<const std::byte[]>> owners;
+};
+
 // For each handle that reads sequentially, the blocks that it will read next. The threads that
 // receive the kernel's requests answer from them, and have a shard add the following blocks
-// meanwhile, so a small read waits for no shard. Thread-safe.
+// meanwhile, so a read waits for no shard. Thread-safe.
 class LeasedBlockTable {
  public:
   explicit LeasedBlockTable(const Clock& clock) : clock_(clock) {}
 
-  // Handle ids are unique only together with their file. `block` is from the engine of `path`.
-  void Store(FileId file, std::uint64_t handle_id, TransferPath path, LeasedBytes block);
+  // Call it on the shard of `path`, once its engine has served `read`. Handle ids are unique only
+  // together with their file.
+  void StoreSuccessors(FileId file, std::uint64_t handle_id, TransferPath path, Extent read);
   void Remove(FileId file, std::uint64_t handle_id);
-  // Returns the bytes of `extent`, or null unless they are current.
-  std::shared_ptr<const std::byte> Find(FileId file, std::uint64_t handle_id, Extent extent);
+  // Returns the bytes of `extent`, or nullopt unless they are current.
+  std::optional<LeasedReply> Find(FileId file, std::uint64_t handle_id, Extent extent);
 
   // Counts the handles with write-behind, and mapped backing files. No lease covers what they
   // buffer.
@@ -34,6 +43,11 @@ class LeasedBlockTable {
   static constexpr std::size_t kSuccessorCount = 3;
   // For the eight runs that an engine tracks.
   static constexpr std::size_t kMaxBlockCount = 8 * (kSuccessorCount + 1);
+  // Each larger read has the shard replace the slot's `run`.
+  static constexpr std::size_t kMaxSmallReadSize = 64 * kKiB;
+  // These bound the memory of an idle handle, and the buffers of a reply.
+  static constexpr std::size_t kMaxRunSize = 4 * kMiB;
+  static constexpr std::size_t kMaxRunBlockCount = 256;
 
   struct Block {
     LeasedBytes bytes;
@@ -41,13 +55,15 @@ class LeasedBlockTable {
   };
   struct Slot {
     Block* FindBlock(std::uint64_t offset, TimePoint now);
+    const LeasedBytes* FindInRun(std::uint64_t offset, TimePoint now) const;
     void AddBlock(LeasedBytes bytes, TimePoint now);
 
     std::mutex mutex;
     std::uint64_t handle_id = 0;
     FileId file = 0;
     TransferPath path;
-    std::vector<Block> blocks;  // The oldest first.
+    std::vector<Block> blocks;     // The oldest first.
+    std::vector<LeasedBytes> run;  // The consecutive blocks after the latest larger read.
   };
 
   Slot& GetSlot(FileId file, std::uint64_t handle_id) {
@@ -58,6 +74,9 @@ class LeasedBlockTable {
   void RequestSuccessors(Slot& slot, Block& block);
   // Runs on the shard of `path`. `extent` is that of a block.
   void AddSuccessors(Slot& slot, const TransferPath& path, Extent extent);
+  // Runs on the shard of `path`, after the table has answered the larger `read`.
+  static void AdvanceRun(Slot& slot, const TransferPath& path, Extent read);
+  static std::vector<LeasedBytes> ListSuccessors(const TransferPath& path, Extent read);
 
   const Clock& clock_;
   std::array<Slot, kSlotCount> slots_;

@@ -11,8 +11,10 @@
 #include "fuse/operations/append_operation.h"
 #include "fuse/operations/page_operations.h"
 #include "fuse/operations/quota_operations.h"
+#include "fuse/operations/read_announcement.h"
 #include "fuse/operations/staged_write.h"
 #include "fuse/pages/read_reply.h"
+#include "protocol/query_messages.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -126,13 +128,12 @@ Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, W
 }
 
 Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, ReadCall call) {
+  if (!call.is_file_being_written) co_await AnnounceReadCall(shard, request, file, call.extent);
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
   const Result<ByteView> data = co_await ReadData(shard.link(), file, call.extent, buffer.get());
   SF_CO_RETURN_IF_ERROR(data);
-  if (auto block = shard.link().engine().GetLeasedBytes(file, call.extent.end())) {
-    shard.mount().leased_blocks().Store(call.file, call.accessor.handle_id, {&shard, file},
-                                        std::move(*block));
-  }
+  shard.mount().leased_blocks().StoreSuccessors(call.file, call.accessor.handle_id, {&shard, file},
+                                                call.extent);
   shard.mount().loads().Record(request.caller(), {.read_byte_count = data->size()});
   co_return co_await ReplyToRead(shard, request, call, *data);
 }
@@ -204,6 +205,7 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   }
   co_await handle.node->WriteBackStores(call.extent);
   co_await DrainBeforeRead(*handle.node, call.extent);
+  call.is_file_being_written = handle.node->IsBeingWritten(shard.loop().Now() - kReadLeaseTerm);
   const TransferPath path = handle.transfer_path;
   co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file,
                                 std::move(call));

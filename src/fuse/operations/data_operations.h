@@ -22,6 +22,7 @@ struct ReadCall {
   RingOffsetGuard::TransferPtr ring_transfer;
   std::uint64_t page_loss_count = CountEndedPageLosses();  // At the request's arrival.
   std::uint64_t request_id = RequestReader::GetCurrentRequestId();
+  bool is_file_being_written = false;  // By this mount.
 };
 
 struct WriteCall {

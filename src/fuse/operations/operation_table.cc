@@ -208,7 +208,8 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
     if (const auto data = GetMount(raw).leased_blocks().Find(id, file->fh, call.extent)) {
       const auto reply = [&] {
         GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.read_byte_count = size});
-        Request(raw).ReplyBytes({data.get(), size});
+        Request(raw).Reply(fuse_reply_iov, data->buffers.data(),
+                           static_cast<int>(data->buffers.size()));
       };
       if (!GetMount(raw).mapping_registry().HasOtherMount() &&
           ReplyUnlessPagesDropped(fuse_req_ctx(raw)->pid, reply)) {
