@@ -111,6 +111,9 @@ class InitCommand final : public Command {
                      {"listen", FormatAddress(bind_host_, kServerPortOffset + index)},
                      {"advertise", FormatAddress(server_hosts_[id], kServerPortOffset + index)},
                      {"metrics_listen", FormatAddress(bind_host_, kMetricsPortOffset + index)}});
+      // On a metadata host, that disk may be rolled back together with etcd's.
+      if (std::ranges::count(meta_hosts_, server_hosts_[id]) == 0)
+        values.emplace("witness_directory", data_root_);
       SF_RETURN_IF_ERROR(UpdateConfig(directory, name, values));
     }
     return {};

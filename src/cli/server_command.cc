@@ -33,6 +33,9 @@ class ServerCommand : public Command {
   void DefineOptions(OptionSet& options) override {
     options.AddInteger("id", server_options_.server_id, "Server id", 0, kNoServer - 1).Require();
     options.AddPath("data-directory", data_directory_, "Directory on this server's disk").Require();
+    options.AddPath("witness-directory", witness_directory_,
+                    "Directory on a disk without file data or etcd's data, so that changes of "
+                    "metadata do not wait behind writes");
     options.AddSize("capacity", store_options_.capacity, "Size limit of the log", 1).Require();
     options.AddStringList("meta", server_options_.meta_addresses, "Metadata services")
         .SetValueName("HOST:PORT,...")
@@ -142,7 +145,8 @@ class ServerCommand : public Command {
 
   // Opening the directory again rebuilds a damaged index, and makes one without space read-only.
   Task<Status> Serve(EventLoop& loop, Network& network) {
-    EtcdPositionKeeper position_keeper(loop, network, server_options_, data_directory_);
+    EtcdPositionKeeper position_keeper(loop, network, server_options_, data_directory_,
+                                       witness_directory_);
     const std::unique_ptr<SnapshotFile> snapshot_file =
         CreateSnapshotFile(loop, data_directory_, "membership");
     server_options_.snapshot_file = snapshot_file.get();
@@ -208,6 +212,7 @@ class ServerCommand : public Command {
   StoreOptions store_options_;
   std::size_t network_thread_count_ = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
   std::string data_directory_;
+  std::string witness_directory_;
   std::string key_file_;
   MonitoringOptions monitoring_;
 };

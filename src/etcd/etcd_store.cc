@@ -1,5 +1,7 @@
 #include "etcd/etcd_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <functional>
 #include <set>
 
@@ -18,7 +20,8 @@ constexpr Duration kHedgeDelay = 400ms;
 constexpr Duration kFirstAttemptTimeout = 1s;
 constexpr Duration kTransactionTimeout = 12s;
 constexpr Duration kMemberPollInterval = 500ms;
-constexpr Duration kQuotaPollInterval = 5s;
+constexpr Duration kMetricsPollInterval = 5s;
+constexpr Duration kLeaderTransferTimeout = 3s;
 
 class EtcdStore final : public KeyValueDatabase {
  public:
@@ -31,6 +34,8 @@ class EtcdStore final : public KeyValueDatabase {
         failover_(loop, addresses_.size(), kHedgeDelay,
                   [](const Status& error) { return error.code() == kMetaUnavailableError; }),
         quotas_(addresses_.size()),
+        member_ids_(addresses_.size()),
+        leader_selector_(addresses_.size()),
         threads_(loop, "etcd-http", addresses_.size()) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override {
@@ -83,7 +88,7 @@ class EtcdStore final : public KeyValueDatabase {
 
   Task<Result<DatabaseStatus>> GetMemberStatus(std::size_t index, Duration timeout) {
     SF_CO_ASSIGN_OR_RETURN(const auto status, co_await client_->GetStatus(index, timeout));
-    if (min_quota_ == 0) SF_CO_RETURN_IF_ERROR(co_await UpdateQuota(index));
+    if (min_quota_ == 0) SF_CO_RETURN_IF_ERROR(co_await UpdateMetrics(index));
     MetadataSpace space{min_quota_, status.used_bytes, status.has_space_alarm};
     unreachable_members_.erase(addresses_[index]);
     space.unreachable_members.assign(unreachable_members_.begin(), unreachable_members_.end());
@@ -91,29 +96,46 @@ class EtcdStore final : public KeyValueDatabase {
     co_return result;
   }
 
-  Task<Status> UpdateQuota(std::size_t index) {
+  Task<Status> UpdateMetrics(std::size_t index) {
     auto fetch =
         RunOnExecutor(loop_, threads_,
-                      std::bind_front(FetchEtcdQuota, addresses_[index], certificate_directory_));
-    const Result<std::uint64_t> quota = co_await fetch;
-    quotas_[index] = quota.ok() ? std::optional(*quota) : std::nullopt;
-    SF_CO_RETURN_IF_ERROR(quota);
+                      std::bind_front(FetchEtcdMetrics, addresses_[index], certificate_directory_));
+    const Result<EtcdMetrics> metrics = co_await fetch;
+    quotas_[index] = metrics.ok() ? std::optional(metrics->quota) : std::nullopt;
+    leader_selector_.AddSample(index,
+                               metrics.ok() ? std::optional(metrics->log_flushes) : std::nullopt);
+    SF_CO_RETURN_IF_ERROR(metrics);
     // The first member to reach its own quota stops all of them.
-    min_quota_ = *quota;
+    min_quota_ = metrics->quota;
     for (const auto& other : quotas_) min_quota_ = std::min(min_quota_, other.value_or(min_quota_));
     co_return Status();
   }
 
+  Task<> ReplaceLeaderIfSlow(std::size_t index) {
+    const std::optional<std::size_t> successor =
+        leader_selector_.SelectSuccessor(index, loop_.Now());
+    if (!successor) co_return;
+    const Status status =
+        co_await client_->MoveLeader(index, member_ids_[*successor], kLeaderTransferTimeout);
+    spdlog::warn("the disk of etcd's leader at {} is slow; transfer to the member at {}: {}",
+                 addresses_[index], addresses_[*successor],
+                 status.ok() ? "done" : status.message());
+  }
+
   Task<> TrackMember(std::size_t index) {
-    for (TimePoint quota_time = loop_.Now() + kQuotaPollInterval;;) {
+    for (TimePoint metrics_time = loop_.Now() + kMetricsPollInterval;;) {
       const auto status = co_await client_->GetStatus(index, kFirstAttemptTimeout);
       if (status.ok()) {
+        member_ids_[index] = status->member_id;
         unreachable_members_.erase(addresses_[index]);
       } else {
         unreachable_members_.insert(addresses_[index]);
       }
       // A call to a follower takes one more round trip, to the leader.
-      if (status.ok() && status->IsLeader()) failover_.Prefer(index);
+      if (status.ok() && status->IsLeader()) {
+        failover_.Prefer(index);
+        co_await ReplaceLeaderIfSlow(index);
+      }
       if (!status.ok() && announced_position_) {
         auto post = RunOnExecutor(loop_, threads_,
                                   std::bind_front(PostEtcdPosition, addresses_[index],
@@ -122,10 +144,10 @@ class EtcdStore final : public KeyValueDatabase {
         std::ignore = co_await post;
       }
       co_await SleepFor(loop_, kMemberPollInterval);
-      if (loop_.Now() < quota_time) continue;
-      quota_time = loop_.Now() + kQuotaPollInterval;
+      if (loop_.Now() < metrics_time) continue;
+      metrics_time = loop_.Now() + kMetricsPollInterval;
       // GetMemberStatus reports a failure that matters.
-      std::ignore = co_await UpdateQuota(index);
+      std::ignore = co_await UpdateMetrics(index);
     }
   }
 
@@ -136,6 +158,8 @@ class EtcdStore final : public KeyValueDatabase {
   Failover failover_;
   std::vector<std::optional<std::uint64_t>> quotas_;  // Of the members that answer.
   std::uint64_t min_quota_ = 0;
+  std::vector<std::uint64_t> member_ids_;
+  LeaderSelector leader_selector_;
   std::optional<EtcdPosition> announced_position_;
   std::set<std::string> unreachable_members_;
   ThreadPool threads_;

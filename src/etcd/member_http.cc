@@ -9,7 +9,6 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::string_view kSamplePrefix = "\netcd_server_quota_backend_bytes ";
 constexpr Duration kTimeout = 1s;
 
 // `send` has the signature httplib::Result(httplib::SSLClient&).
@@ -32,6 +31,14 @@ Result<httplib::Response> SendRequest(const std::string& address,
                    httplib::to_string(response.error()));
 }
 
+// Returns 0 if `metrics` has no sample `name`.
+double ParseSample(const std::string& metrics, std::string_view name) {
+  const std::string prefix = fmt::format("\n{} ", name);
+  const std::size_t position = metrics.find(prefix);
+  if (position == std::string::npos) return 0;
+  return std::strtod(metrics.c_str() + position + prefix.size(), nullptr);
+}
+
 }  // namespace
 
 Status PostEtcdPosition(const std::string& address, const std::string& certificate_directory,
@@ -43,18 +50,19 @@ Status PostEtcdPosition(const std::string& address, const std::string& certifica
   return SendRequest(address, certificate_directory, post).status();
 }
 
-Result<std::uint64_t> FetchEtcdQuota(const std::string& address,
+Result<EtcdMetrics> FetchEtcdMetrics(const std::string& address,
                                      const std::string& certificate_directory) {
   const auto get = [](httplib::SSLClient& client) { return client.Get("/metrics"); };
   const Result<httplib::Response> response = SendRequest(address, certificate_directory, get);
   SF_RETURN_IF_ERROR(response);
-  const std::size_t position = response->body.find(kSamplePrefix);
-  if (position == std::string::npos) {
+  const double quota = ParseSample(response->body, "etcd_server_quota_backend_bytes");
+  if (quota == 0) {
     return MakeError(EPROTO, "the metrics of etcd at {} lack its quota: HTTP status={}", address,
                      response->status);
   }
-  return static_cast<std::uint64_t>(
-      std::strtod(response->body.c_str() + position + kSamplePrefix.size(), nullptr));
+  return EtcdMetrics{static_cast<std::uint64_t>(quota),
+                     {ParseSample(response->body, "etcd_disk_wal_fsync_duration_seconds_count"),
+                      ParseSample(response->body, "etcd_disk_wal_fsync_duration_seconds_sum")}};
 }
 
 }  // namespace stripeflow

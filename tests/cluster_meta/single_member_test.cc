@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "cluster_meta/etcd_fixture.h"
@@ -48,6 +50,33 @@ TEST_P(SingleEtcdMemberTest, ADiskThatLacksOnlyTheLastChangeIsNotServed) {
 TEST_F(SingleEtcdMemberTest, EitherOfTwoServersNoticesALostChange) {
   LoseChange({Meta(0), Etcd(0), Server(0), Server(1)});
   for (const ProcessName name : {Etcd(0), Meta(0), Server(1)}) cluster_.Start(name);
+  EXPECT_THAT(WaitForLookup().message(), testing::HasSubstr("etcd was rolled back"));
+}
+
+// Opening a FIFO without a reader blocks, like a write behind a disk's queue.
+TEST_F(SingleEtcdMemberTest, AChangeThatOnlyTheWitnessDirectoriesHaveSavedIsNoticed) {
+  const Arguments arguments = {"--witness-directory", cluster_.GetScratchPath("witness")};
+  std::filesystem::create_directory(arguments[1]);
+  const std::vector<ProcessName> servers = {Server(0), Server(1)};
+  const auto get_path = [&](ProcessName name) {
+    return cluster_.GetDataDirectory(name) + "/etcd_position";
+  };
+  for (const ProcessName name : servers) {
+    cluster_.Stop(name);
+    cluster_.Start(name, arguments);
+  }
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/earlier"})));
+  for (const ProcessName name : servers) {
+    std::filesystem::create_hard_link(get_path(name), get_path(name) + ".old");
+    ASSERT_EQ(::mkfifo((get_path(name) + ".fifo").c_str(), 0600), 0);
+    std::filesystem::rename(get_path(name) + ".fifo", get_path(name));
+  }
+  LoseChange({Meta(0), Etcd(0), Server(0), Server(1)});
+  for (const ProcessName name : servers) {
+    std::filesystem::rename(get_path(name) + ".old", get_path(name));
+    cluster_.Start(name, arguments);
+  }
+  for (const ProcessName name : {Etcd(0), Meta(0)}) cluster_.Start(name);
   EXPECT_THAT(WaitForLookup().message(), testing::HasSubstr("etcd was rolled back"));
 }
 

@@ -67,15 +67,17 @@ Status WritePosition(const std::string& path, const EtcdPosition& position) {
 
 EtcdPositionKeeper::EtcdPositionKeeper(EventLoop& loop, Network& network,
                                        const ServerOptions& options,
-                                       const std::string& data_directory)
-    : loop_(loop),
-      server_id_(options.server_id),
-      path_(data_directory + "/etcd_position"),
-      saved_position_(LoadPosition(path_)),
-      position_(saved_position_),
-      changed_(loop),
-      save_mutex_(loop, 1),
-      thread_(loop, "etcd-position", 1) {
+                                       const std::string& data_directory,
+                                       const std::string& witness_directory)
+    : loop_(loop), server_id_(options.server_id), changed_(loop), save_ended_(loop) {
+  files_.emplace_back(loop, data_directory + "/etcd_position");
+  if (!witness_directory.empty()) {
+    files_.emplace_back(loop,
+                        fmt::format("{}/server-{}.etcd_position", witness_directory, server_id_));
+  }
+  for (PositionFile& file : files_) file.saved_position = LoadPosition(file.path);
+  position_ = files_.front().saved_position;
+  if (IsUsable(files_.back())) position_.Merge(files_.back().saved_position);
   const Credentials credentials{.secret = options.cluster_key};
   for (const std::string& address : options.meta_addresses) {
     exchanges_.Spawn(ExchangeWith(std::make_unique<Channel>(loop, network, credentials, address)));
@@ -83,17 +85,21 @@ EtcdPositionKeeper::EtcdPositionKeeper(EventLoop& loop, Network& network,
 }
 
 std::shared_ptr<const EtcdChange> EtcdPositionKeeper::StartSaving(std::uint64_t cluster_id) {
-  if (saved_position_.cluster_id != cluster_id) saved_position_ = {};
-  if (position_.cluster_id != cluster_id) position_ = saved_position_;
+  if (position_.cluster_id != cluster_id) position_ = {};
+  for (PositionFile& file : files_) {
+    if (file.saved_position.cluster_id != cluster_id) file.saved_position = {};
+    if (IsUsable(file)) position_.Merge(file.saved_position);
+  }
   *last_change_ = position_.last_change;
-  if (saver_.size() == 0) saver_.Spawn(SaveChanges());
+  if (savers_.size() == 0) {
+    for (PositionFile& file : files_) savers_.Spawn(SaveChanges(file));
+  }
   return last_change_;
 }
 
 Task<> EtcdPositionKeeper::ExchangeWith(std::unique_ptr<Channel> channel) {
   while (true) {
-    ExchangeEtcdPositionRequest request{position_, server_id_};
-    if (saver_.size() != 0 && !has_save_failed_) request.saved_change = saved_position_.last_change;
+    const ExchangeEtcdPositionRequest request{position_, server_id_, GetSavedChange()};
     const auto reply = co_await channel->Call(request, loop_.Now() + kCallTimeout);
     if (!reply.ok()) {
       channel->Disconnect("no position");
@@ -103,30 +109,66 @@ Task<> EtcdPositionKeeper::ExchangeWith(std::unique_ptr<Channel> channel) {
       position_.Merge(reply->position);
       *last_change_ = position_.last_change;
       changed_.NotifyAll();
-      if (reply->requires_save) co_await SavePosition();
+      if (reply->requires_save && savers_.size() != 0) co_await SavePosition();
     }
   }
 }
 
-Task<> EtcdPositionKeeper::SaveChanges() {
-  while (true) {
-    while (position_ == saved_position_) co_await changed_.Wait();
-    co_await SavePosition();
-    co_await SleepFor(loop_, kMinSaveInterval);
+Task<> EtcdPositionKeeper::SavePosition() {
+  const std::uint64_t request_count = ++request_count_;
+  const auto has_finished = [&](const PositionFile& file) {
+    return file.finished_request_count >= request_count;
+  };
+  const auto has_saved = [&](const PositionFile& file) {
+    return has_finished(file) && IsUsable(file);
+  };
+  changed_.NotifyAll();
+  while (std::ranges::none_of(files_, has_saved) && !std::ranges::all_of(files_, has_finished)) {
+    co_await save_ended_.Wait();
   }
 }
 
-Task<> EtcdPositionKeeper::SavePosition() {
-  const Semaphore::Permit permit = co_await save_mutex_.Acquire();
-  const EtcdPosition position = position_;
-  if (position == saved_position_) co_return;
-  auto save = RunOnExecutor(loop_, thread_, std::bind_front(WritePosition, path_, position));
-  const Status status = co_await save;
-  if (status.ok()) saved_position_ = position;
-  if (!status.ok() && !has_save_failed_) {
-    spdlog::warn("cannot save etcd's position: {}", status.message());
+Task<> EtcdPositionKeeper::SaveChanges(PositionFile& file) {
+  for (TimePoint next_save_time = loop_.Now();;) {
+    while (file.finished_request_count == request_count_) {
+      if (position_ == file.saved_position) {
+        co_await changed_.Wait();
+      } else if (loop_.Now() < next_save_time) {
+        co_await changed_.WaitUntil(next_save_time);
+      } else {
+        break;
+      }
+    }
+    const std::uint64_t request_count = request_count_;
+    if (const EtcdPosition position = position_; position != file.saved_position) {
+      auto save =
+          RunOnExecutor(loop_, file.thread, std::bind_front(WritePosition, file.path, position));
+      const Status status = co_await save;
+      if (status.ok()) file.saved_position = position;
+      if (!status.ok() && !file.has_save_failed) {
+        spdlog::warn("cannot save etcd's position: {}", status.message());
+      }
+      file.has_save_failed = !status.ok();
+      next_save_time = loop_.Now() + kMinSaveInterval;
+    }
+    file.finished_request_count = request_count;
+    save_ended_.NotifyAll();
   }
-  has_save_failed_ = !status.ok();
+}
+
+// The second file outlasts the disk, and must not make an empty one look like that of a cluster.
+bool EtcdPositionKeeper::IsUsable(const PositionFile& file) const {
+  return !file.has_save_failed &&
+         file.saved_position.cluster_id == files_.front().saved_position.cluster_id;
+}
+
+std::optional<EtcdChange> EtcdPositionKeeper::GetSavedChange() const {
+  std::optional<EtcdChange> change;
+  for (const PositionFile& file : files_) {
+    if (savers_.size() != 0 && IsUsable(file))
+      change = std::max(change.value_or(EtcdChange()), file.saved_position.last_change);
+  }
+  return change;
 }
 
 }  // namespace stripeflow

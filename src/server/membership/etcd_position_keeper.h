@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <string>
 #include <vector>
 
@@ -15,32 +16,48 @@ namespace stripeflow {
 // reports it to every metadata service. An etcd member needs that to prove its disk current, and a
 // service to notice a lost change. The file is not part of the store, which can be opened only once
 // etcd serves.
+//
+// A `witness_directory` that is not empty gets a second file. A save counts once either file has
+// it, so it does not wait behind the data in the queue of the server's disk.
 class EtcdPositionKeeper {
  public:
   EtcdPositionKeeper(EventLoop& loop, Network& network, const ServerOptions& options,
-                     const std::string& data_directory);
+                     const std::string& data_directory, const std::string& witness_directory);
 
   // Call it once the directory is locked, and known to belong to `cluster_id`. The result follows
   // the last change of the position.
   std::shared_ptr<const EtcdChange> StartSaving(std::uint64_t cluster_id);
 
  private:
+  struct PositionFile {
+    PositionFile(EventLoop& loop, std::string file_path)
+        : path(std::move(file_path)), thread(loop, "etcd-position", 1) {}
+
+    const std::string path;
+    EtcdPosition saved_position;
+    bool has_save_failed = false;
+    std::uint64_t finished_request_count = 0;  // Its saves cover that many of `request_count_`.
+    ThreadPool thread;
+  };
+
   Task<> ExchangeWith(std::unique_ptr<Channel> channel);
-  Task<> SaveChanges();
+  // Returns once one file has `position_`, or no file can save it.
   Task<> SavePosition();
+  Task<> SaveChanges(PositionFile& file);
+  // Whether `file` works, and would be loaded after a restart.
+  bool IsUsable(const PositionFile& file) const;
+  std::optional<EtcdChange> GetSavedChange() const;
 
   EventLoop& loop_;
   const ServerId server_id_;
-  const std::string path_;
-  EtcdPosition saved_position_;
+  std::list<PositionFile> files_;  // The first one is in the data directory.
   EtcdPosition position_;
   const std::shared_ptr<EtcdChange> last_change_ = std::make_shared<EtcdChange>();
-  bool has_save_failed_ = false;
+  std::uint64_t request_count_ = 0;  // Of the saves that a service has waited for.
   Condition changed_;
-  Semaphore save_mutex_;
-  ThreadPool thread_;
+  Condition save_ended_;
   TaskScope exchanges_;
-  TaskScope saver_;
+  TaskScope savers_;
 };
 
 }  // namespace stripeflow

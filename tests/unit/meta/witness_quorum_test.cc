@@ -39,6 +39,7 @@ class WitnessQuorumTest : public MetaFixture {
       position = reply->position;
       if (!reply->requires_save) continue;
       saved_database_ = database_;
+      ++save_count_;
       co_await SleepFor(meta.loop(), save_time);
       if (saves_without_heartbeats_ || heartbeats_.contains(server))
         saved_changes_[server] = position.last_change;
@@ -73,6 +74,7 @@ class WitnessQuorumTest : public MetaFixture {
   std::vector<std::unique_ptr<ClientProcess>> witnesses_;
   std::vector<EtcdChange> saved_changes_;
   MemoryDatabase saved_database_;  // Includes every position that a server has saved.
+  std::size_t save_count_ = 0;
   bool saves_without_heartbeats_ = false;
   TaskScope tasks_;
 };
@@ -134,6 +136,23 @@ TEST_F(WitnessQuorumTest, TheFlushesForAChangeDoNotGrowWithTheCluster) {
   EXPECT_GE(CountWitnessesOfCreate(), 4);
   simulator_.RunFor(2s);
   EXPECT_LE(CountWitnessesOfCreate(), 5);
+}
+
+TEST_F(WitnessQuorumTest, ConcurrentChangesShareTheirFlushes) {
+  constexpr int kChangeCount = 200;
+  StartWitnesses(std::vector<Duration>(7, 20ms));
+  const auto create_after = [&](int delay_ms) -> Task<Status> {
+    co_await SleepFor(creator_->meta.loop(), delay_ms * 1ms);
+    const CreateRequest request{.path = {.path = fmt::format("/{}", delay_ms)}};
+    co_return (co_await creator_->meta.Call(request, GetDeadline())).status();
+  };
+  std::vector<Task<Status>> calls;
+  calls.reserve(kChangeCount);
+  for (int index = 0; index < kChangeCount; ++index) calls.push_back(create_after(index));
+  save_count_ = 0;
+  for (const Status& status : RunTask(WhenAll(std::move(calls)))) EXPECT_TRUE(status.ok());
+  // The changes span ten times the duration of a save.
+  EXPECT_LE(save_count_, 13 * 5);
 }
 
 // A known issue. After a power loss of all hosts, etcd's members need to reach only the saved
