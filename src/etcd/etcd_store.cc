@@ -59,6 +59,20 @@ class EtcdStore final : public KeyValueDatabase {
     co_return (co_await call).status();
   }
 
+  Task<Status> TransferLeadership() override {
+    std::optional<std::size_t> leader_index;
+    std::optional<std::uint64_t> follower_id;
+    for (std::size_t index = 0; index < addresses_.size(); ++index) {
+      const auto status = co_await client_->GetStatus(index, kFirstAttemptTimeout);
+      if (status.ok() && status->IsLeader()) leader_index = index;
+      if (status.ok() && !status->IsLeader() && status->leader_id != 0)
+        follower_id = status->member_id;
+    }
+    if (!leader_index || !follower_id)
+      co_return Status(ENOTSUP, "etcd has no leader with a follower");
+    co_return co_await client_->MoveLeader(*leader_index, *follower_id, kLeaderTransferTimeout);
+  }
+
   void AnnouncePosition(const EtcdPosition& position) override {
     announced_position_ = position;
     StartTracking();

@@ -103,6 +103,8 @@ class KeyValueDatabase : public KeyValueStore {
   virtual Task<Result<DatabaseStatus>> GetStatus() = 0;
   // Starts to free the values that were replaced or deleted at or before `revision`.
   virtual Task<Status> Compact(Revision revision) = 0;
+  // Starts a new term, if the database has another member to take over.
+  virtual Task<Status> TransferLeadership() { co_return Status(ENOTSUP, "it has no members"); }
   // From now on sends `position` to the members that wait to start, if the database has members.
   virtual void AnnouncePosition(const EtcdPosition& /*position*/) {}
 };

@@ -296,14 +296,17 @@ class StartupCheck {
   // waits instead of exiting, because terms and indexes recur in a rolled-back log.
   Status CheckPeerIsNotRolledBack(const Peer& peer) const {
     const std::optional<RaftPosition> peer_end = FindLogEnd(peer);
-    if (!peer_end || *peer_end <= data_.log_end) return {};
-    if (running_count_ >= majority_count_) {
+    if (!peer_end) return {};
+    const bool is_peer_ahead = *peer_end > data_.log_end;
+    if (is_peer_ahead && running_count_ >= majority_count_) {
       SF_RETURN_IF_ERROR(GetAnnouncedPosition().status().WithContext("the other members to serve"));
     }
     const std::optional<StartupListener::Announcement> announcement = listener_->GetAnnouncement();
     const RaftPosition entry =
         announcement ? announcement->position.rolled_back_entry : RaftPosition();
     if (entry == RaftPosition() || *peer_end < entry) return {};
+    // A shorter log would keep its own entries of a term that this log has too.
+    if (!is_peer_ahead && peer_end->term != entry.term) return {};
     if (data_.log_end >= entry && data_.log_end.term == peer_end->term) return {};
     return MakeError(
         EAGAIN,

@@ -125,6 +125,16 @@ class EtcdMemberTest : public EtcdFixture {
     return GetValue(ReadTextFile(path + "comm")) == "etcd\n" ||
            !GetValue(ReadTextFile(path + "children")).empty();
   }
+  void MakeLeader(std::uint32_t index) {
+    const std::uint64_t member_id = GetValue(GetStatus(index)).member_id;
+    ASSERT_TRUE(WaitUntil([&] {
+      for (std::uint32_t other = 0; other < 3; ++other) {
+        // It fails unless `other` is the leader.
+        if (other != index) std::ignore = loop_->RunTask(client_->MoveLeader(other, member_id, 3s));
+      }
+      return GetValue(GetStatus(index)).IsLeader();
+    }));
+  }
   // Member 1 is rolled back, and only member 0 has /new.
   void ExpectMember0ToWaitBesideMember1() {
     auto old_member = StartWithoutCheck(1);
@@ -364,8 +374,10 @@ TEST_F(EtcdMemberTest, TheCurrentMemberIsKeptIfTheOldOnesHaveLostTheirMajority) 
   EXPECT_TRUE(WaitUntil([&] { return !cluster_.FindPid(Etcd(0)); }));
 }
 
-// A member that has not served since its start answers no read.
+// A member that has not served since its start answers no read. The loss of the leader makes the
+// current members start the same term as the old ones.
 TEST_F(EtcdMemberTest, TheCurrentMemberIsKeptBesideARestartedOldOne) {
+  MakeLeader(2);
   RollBackMembers1And2();
   ExpectMember0ToWaitBesideMember1();
 }

@@ -44,8 +44,13 @@ void EtcdPositionExchange::Advance(const EtcdPosition& position) {
   database_.AnnouncePosition(position_);
 }
 
-Task<Result<RaftPosition>> EtcdPositionExchange::GetCommittedEntry() {
-  SF_CO_ASSIGN_OR_RETURN(const DatabaseStatus status, co_await database_.GetStatus());
+Task<Result<RaftPosition>> EtcdPositionExchange::GetDistinctEntry() {
+  SF_CO_ASSIGN_OR_RETURN(DatabaseStatus status, co_await database_.GetStatus());
+  if (status.entry.term == position_.entry.term) {
+    // It also fails if another service is doing the same.
+    std::ignore = co_await database_.TransferLeadership();
+    SF_CO_ASSIGN_OR_RETURN(status, co_await database_.GetStatus());
+  }
   co_return status.entry;
 }
 

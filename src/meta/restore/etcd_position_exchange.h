@@ -26,7 +26,9 @@ class EtcdPositionExchange {
   // From then on it ignores the positions of other clusters.
   void SetClusterId(std::uint64_t cluster_id);
   void Advance(const EtcdPosition& position);
-  Task<Result<RaftPosition>> GetCommittedEntry();
+  // Returns a committed entry of a rolled-back etcd. If its term is that of the current members'
+  // last entry, it first starts another one, since the two logs would look alike.
+  Task<Result<RaftPosition>> GetDistinctEntry();
   // Announces that the log with `entry` is rolled back, until the next change.
   void AnnounceRollback(const RaftPosition& entry);
   Task<Result<ExchangeEtcdPositionReply>> Exchange(SessionPtr session,
