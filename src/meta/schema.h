@@ -279,17 +279,18 @@ template <typename T>
 Result<T> DecodeValue(const KeyValue& entry) {
   Result<T> value = Decode<T>(AsBytes(entry.value));
   if constexpr (std::is_same_v<T, FileInfo>) {
-    // A record of format 2 ends before `superseded_write_time_ns`, and one of format 1 before
-    // `other_link_count` and `striping`. The missing fields are 0.
+    // A record of formats 3 to 6 ends before `uses_write_behind`, one of format 2 before
+    // `superseded_write_time_ns`, and one of format 1 before `other_link_count` and `striping`. The
+    // missing fields are 0.
     std::string suffix;
-    if (!value.ok()) {
-      suffix = EncodeValue(std::int64_t{0});
+    const auto decode_without = [&](const auto&... fields) {
+      if (value.ok()) return;
+      suffix = (EncodeValue(fields) + ... + suffix);
       value = Decode<T>(AsBytes(entry.value + suffix));
-    }
-    if (!value.ok()) {
-      suffix = EncodeValue(std::uint32_t{0}) + EncodeValue(Striping()) + suffix;
-      value = Decode<T>(AsBytes(entry.value + suffix));
-    }
+    };
+    decode_without(false);
+    decode_without(std::int64_t{0});
+    decode_without(std::uint32_t{0}, Striping());
   }
   if constexpr (std::is_same_v<T, SkippedFiles>) {
     // A record of format 5 ends before `repaired_copies`.

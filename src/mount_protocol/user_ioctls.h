@@ -18,6 +18,10 @@ struct StripingMessage {
   std::uint32_t stripe_count = 0;
 };
 
+struct WriteBehindMessage {
+  std::uint32_t is_enabled = 0;
+};
+
 // Only root may ask for another `uid` than its own. A limit of 0 is unlimited.
 struct QuotaMessage {
   std::uint32_t uid = 0;
@@ -31,6 +35,8 @@ struct QuotaMessage {
 inline constexpr unsigned kGetStripingIoctl = _IOR(kIoctlType, 0xB0, StripingMessage);
 inline constexpr unsigned kSetStripingIoctl = _IOW(kIoctlType, 0xB1, StripingMessage);
 inline constexpr unsigned kGetQuotaIoctl = _IOWR(kIoctlType, 0xB2, QuotaMessage);
+inline constexpr unsigned kGetWriteBehindIoctl = _IOR(kIoctlType, 0xB3, WriteBehindMessage);
+inline constexpr unsigned kSetWriteBehindIoctl = _IOW(kIoctlType, 0xB4, WriteBehindMessage);
 
 // Opens `path` and sends `command`. `action` is for the error message, as in "cannot <action>
 // path".

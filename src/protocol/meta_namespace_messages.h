@@ -67,9 +67,11 @@ struct FileInfo {
   Striping striping;
   // When a caller last set `modification_time_ns`, which superseded the times of earlier writes.
   std::int64_t superseded_write_time_ns = 0;
+  // Mounts buffer the writes of later opens. New files and directories inherit it.
+  bool uses_write_behind = false;
   SF_FIELDS(id, type, mode, uid, gid, access_time_ns, modification_time_ns, change_time_ns,
             permission_version, parent, name, layout, symlink_target, last_truncate, entry_revision,
-            other_link_count, striping, superseded_write_time_ns)
+            other_link_count, striping, superseded_write_time_ns, uses_write_behind)
 };
 
 // Serves lookup, stat, open, readlink, and the layout of a file id.
@@ -213,12 +215,13 @@ struct SetAttributesRequest {
   // The times are those of the call, which anyone with write permission may set.
   bool has_current_times = false;
   std::optional<Striping> striping;  // Of a directory.
+  std::optional<bool> uses_write_behind;
   std::optional<Caller> caller;
   // By the caller's clock, which also gave its earlier writes their times.
   std::int64_t call_time_ns = 0;
   RequestId request_id;
   SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, expected_permission_version,
-            has_current_times, striping, caller, call_time_ns, request_id)
+            has_current_times, striping, uses_write_behind, caller, call_time_ns, request_id)
 };
 
 struct TruncateReply {

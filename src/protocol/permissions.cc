@@ -85,8 +85,10 @@ Status CheckEntryRemoval(const Caller& caller, const FileInfo& directory, const 
 Status CheckUpdate(const Caller& caller, const FileInfo& file, const SetAttributesRequest& update) {
   SF_RETURN_IF_ERROR(CheckOwnerUpdate(caller, file, update));
   const std::uint32_t mode = update.mode.value_or(file.mode);
-  if ((mode | (file.mode & (S_ISUID | S_ISGID))) != file.mode || update.striping)
+  if ((mode | (file.mode & (S_ISUID | S_ISGID))) != file.mode || update.striping ||
+      update.uses_write_behind.has_value()) {
     return CheckOwner(caller, file);
+  }
   if (!update.access_time_ns && !update.modification_time_ns) return {};
   Status status = CheckOwner(caller, file);
   if (status.ok() || !update.has_current_times) return status;
@@ -98,7 +100,9 @@ bool MaySetGroupId(const Caller& caller, const FileInfo& file) {
          HasCapability(caller, Permissions::FromFile(file), CAP_FSETID);
 }
 
-void InheritGroup(const FileInfo& directory, const std::optional<Caller>& caller, FileInfo& file) {
+void InheritAttributes(const FileInfo& directory, const std::optional<Caller>& caller,
+                       FileInfo& file) {
+  file.uses_write_behind = directory.uses_write_behind;
   if ((directory.mode & S_ISGID) == 0) return;
   file.gid = directory.gid;
   if (file.type == FileType::kDirectory) {

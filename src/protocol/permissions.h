@@ -29,7 +29,8 @@ Status CheckEntryRemoval(const Caller& caller, const FileInfo& directory, const 
 Status CheckUpdate(const Caller& caller, const FileInfo& file, const SetAttributesRequest& update);
 // Whether `file` may have the set-group-ID bit when `caller` chooses its mode.
 bool MaySetGroupId(const Caller& caller, const FileInfo& file);
-// Applies the set-group-ID bit of `directory` to the group and mode of the new `file`.
-void InheritGroup(const FileInfo& directory, const std::optional<Caller>& caller, FileInfo& file);
+// Gives the new `file` the write-behind of `directory`, and applies its set-group-ID bit.
+void InheritAttributes(const FileInfo& directory, const std::optional<Caller>& caller,
+                       FileInfo& file);
 
 }  // namespace stripeflow

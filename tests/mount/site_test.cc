@@ -173,6 +173,19 @@ TEST_F(SiteTest, UsageFollowsTheOwnerAndIsShownOnlyToItAndRoot) {
   EXPECT_EQ(CallMountIoctl(GetPath(""), kGetQuotaIoctl, &foreign, "read").code(), EPERM);
 }
 
+TEST_F(SiteTest, OnlyTheOwnerSetsWriteBehind) {
+  fs::create_directory(GetPath("run"));
+  EXPECT_TRUE(FailsWith(RunStripeflow({"write-behind", GetPath("run"), "--enable", "--disable"}),
+                        "exclude each other"));
+  const UserScope user(kUser);
+  fs::create_directory(GetPath("own"));
+  for (const std::uint32_t is_enabled : {1, 0}) {
+    WriteBehindMessage message{is_enabled};
+    EXPECT_EQ(CallMountIoctl(GetPath("run"), kSetWriteBehindIoctl, &message, "set").code(), EPERM);
+    EXPECT_TRUE(IsOk(CallMountIoctl(GetPath("own"), kSetWriteBehindIoctl, &message, "set")));
+  }
+}
+
 TEST_F(SiteTest, NewFilesInheritTheStripingThatTheOwnerHasSet) {
   const std::string directory = GetPath("run");
   fs::create_directory(directory);

@@ -216,7 +216,7 @@ void DeferCreate(Shard& shard, Request& request, PreparedOpen& open, mode_t mode
                 .parent = open.path.base,
                 .name = open.path.path,
                 .layout = create.reservation->layout};
-  InheritGroup(open.reply.directory, create.caller, info);
+  InheritAttributes(open.reply.directory, create.caller, info);
   Shard& owner = shard.mount().GetShard(info.id);
   const auto creation = std::make_shared<FileCreation>(owner.loop(), request.caller().pid);
   shard.mount().hints().ForgetLookup(request.caller().pid);

@@ -64,7 +64,7 @@ fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
 
 Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<FileNode>& node,
                    int flags, JobSettings job) {
-  job.uses_write_behind |= shard.options().uses_write_behind;
+  job.uses_write_behind |= shard.options().uses_write_behind || node->last_info().uses_write_behind;
   Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
   handle.skips_flush = SkipsFlush(shard, handle, request.caller().pid);
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);

@@ -81,6 +81,11 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
     shard.Submit(Request(raw), GetStriping, id);
   } else if (command == kSetStripingIoctl) {
     shard.Submit(Request(raw), SetStriping, id, ReadMessage<StripingMessage>(input, input_size));
+  } else if (command == kGetWriteBehindIoctl) {
+    shard.Submit(Request(raw), GetWriteBehind, id);
+  } else if (command == kSetWriteBehindIoctl) {
+    shard.Submit(Request(raw), SetWriteBehind, id,
+                 ReadMessage<WriteBehindMessage>(input, input_size));
   } else if (command == kGetQuotaIoctl) {
     shard.Submit(Request(raw), GetQuota, ReadMessage<QuotaMessage>(input, input_size));
   } else {

@@ -3,6 +3,19 @@
 #include "fuse/operations/quota_operations.h"
 
 namespace stripeflow::mount {
+namespace {
+
+Task<Status> ApplyUpdate(Shard& shard, Request& request, SetAttributesRequest update) {
+  // The kernel passes every ioctl on.
+  if (shard.options().is_read_only) co_return MakeError(EROFS, "the mount is read-only");
+  update.caller = DescribeCaller(request.caller());
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(update));
+  if (info.type == FileType::kRegular) SF_CO_RETURN_IF_ERROR(shard.files().Update(info));
+  request.Reply(fuse_reply_ioctl, 0, nullptr, 0);
+  co_return Status();
+}
+
+}  // namespace
 
 Task<Status> GetStriping(Shard& shard, Request& request, FileId id) {
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
@@ -15,14 +28,19 @@ Task<Status> GetStriping(Shard& shard, Request& request, FileId id) {
 }
 
 Task<Status> SetStriping(Shard& shard, Request& request, FileId id, StripingMessage message) {
-  // The kernel passes every ioctl on.
-  if (shard.options().is_read_only) co_return MakeError(EROFS, "the mount is read-only");
-  const SetAttributesRequest update{.file = id,
-                                    .striping = Striping{message.stripe_size, message.stripe_count},
-                                    .caller = DescribeCaller(request.caller())};
-  SF_CO_RETURN_IF_ERROR(co_await shard.link().CallMeta(update));
-  request.Reply(fuse_reply_ioctl, 0, nullptr, 0);
+  return ApplyUpdate(shard, request,
+                     {.file = id, .striping = Striping{message.stripe_size, message.stripe_count}});
+}
+
+Task<Status> GetWriteBehind(Shard& shard, Request& request, FileId id) {
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
+  const WriteBehindMessage message{.is_enabled = info.uses_write_behind ? 1U : 0U};
+  request.Reply(fuse_reply_ioctl, 0, &message, sizeof(message));
   co_return Status();
+}
+
+Task<Status> SetWriteBehind(Shard& shard, Request& request, FileId id, WriteBehindMessage message) {
+  return ApplyUpdate(shard, request, {.file = id, .uses_write_behind = message.is_enabled != 0});
 }
 
 Task<Status> GetQuota(Shard& shard, Request& request, QuotaMessage message) {

@@ -211,7 +211,7 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
   } else {
     SF_CO_ASSIGN_OR_RETURN(file.id, co_await file_ids_.Allocate(view->revision));
   }
-  InheritGroup(parent, request.caller, file);
+  InheritAttributes(parent, request.caller, file);
   if (file.type == FileType::kDirectory) file.striping = parent.striping;
   if (file.type == FileType::kRegular) {
     const Striping striping =

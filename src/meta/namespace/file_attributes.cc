@@ -76,6 +76,7 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
     SF_CO_RETURN_IF_ERROR(ValidateStriping(*request.striping));
     file.striping = *request.striping;
   }
+  file.uses_write_behind = request.uses_write_behind.value_or(file.uses_write_behind);
   file.mode = request.mode.value_or(file.mode) & ALLPERMS;
   file.uid = request.uid.value_or(file.uid);
   file.gid = request.gid.value_or(file.gid);

@@ -84,6 +84,7 @@ void CopyAttributes(const ReplaceFileRequest& request, const FileInfo& original,
   copy.mode = original.mode;
   copy.uid = original.uid;
   copy.gid = original.gid;
+  copy.uses_write_behind = original.uses_write_behind;
   ++copy.permission_version;
 }
 

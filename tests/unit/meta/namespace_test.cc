@@ -167,10 +167,11 @@ TEST_F(NamespaceTest, ALoggedWriteTimeAppliesUnlessTheTimeWasSetAfterIt) {
 TEST_F(NamespaceTest, FileRecordsOfEarlierFormatsLackOnlyTheirLastFields) {
   const FileInfo file{.id = 7, .modification_time_ns = 9, .name = "f", .entry_revision = 3};
   const std::string record = EncodeValue(file);
-  const std::size_t format_2_size = record.size() - sizeof(file.superseded_write_time_ns);
+  const std::size_t format_6_size = record.size() - sizeof(file.uses_write_behind);
+  const std::size_t format_2_size = format_6_size - sizeof(file.superseded_write_time_ns);
   const std::size_t format_1_size =
       format_2_size - sizeof(file.other_link_count) - EncodeValue(file.striping).size();
-  for (const std::size_t size : {format_1_size, format_2_size}) {
+  for (const std::size_t size : {format_1_size, format_2_size, format_6_size}) {
     const Result<FileInfo> decoded = DecodeValue<FileInfo>({.value = record.substr(0, size)});
     ASSERT_TRUE(decoded.ok()) << "size=" << size;
     EXPECT_EQ(EncodeValue(*decoded), record);
