@@ -35,40 +35,79 @@ Task<> YieldToLoop(EventLoop& loop) {
   co_await CaptureHandle(handle);
 }
 
-// Owned by the waiting coroutine alone, so that cancellation expires every other reference.
-struct Condition::Waiter {
-  std::coroutine_handle<> handle;
-  bool is_notified = false;
+// A deferred callback. It and its waiter point at each other until either is destroyed.
+class Condition::Waiter::Resumption {
+ public:
+  explicit Resumption(Waiter& waiter) : waiter_(&waiter) { waiter.resumption_ = this; }
+  Resumption(Resumption&& other) noexcept : waiter_(std::exchange(other.waiter_, nullptr)) {
+    if (waiter_ != nullptr) waiter_->resumption_ = this;
+  }
+  ~Resumption() {
+    if (waiter_ != nullptr) waiter_->resumption_ = nullptr;
+  }
+
+  void Cancel() { waiter_ = nullptr; }
+  void operator()() const {
+    if (waiter_ != nullptr) waiter_->handle_.resume();
+  }
+
+ private:
+  Waiter* waiter_;
 };
 
-Task<bool> Condition::WaitUntil(TimePoint deadline) {
-  if (waiters_.size() == waiters_.capacity()) {
-    std::erase_if(waiters_, [](const auto& waiter) { return waiter.expired(); });
-  }
-  const auto waiter = std::make_shared<Waiter>();
-  waiters_.push_back(waiter);
-  Timer timer(loop_);
-  if (deadline != TimePoint::max()) {
-    timer.StartAt(deadline, [&waiter] { waiter->handle.resume(); });
-  }
-  co_await CaptureHandle(waiter->handle);
-  co_return waiter->is_notified;
+Condition::Waiter::Waiter(Condition& condition)
+    : condition_(&condition),
+      previous_(std::exchange(condition.last_, this)),
+      timer_(condition.loop_) {
+  (previous_ != nullptr ? previous_->next_ : condition.first_) = this;
 }
 
-Task<> Condition::Wait() { co_await WaitUntil(TimePoint::max()); }
+Condition::Waiter::~Waiter() {
+  if (condition_ != nullptr) Unlink();
+  if (resumption_ != nullptr) resumption_->Cancel();
+}
+
+void Condition::Waiter::SetDeadline(TimePoint deadline) {
+  if (deadline != TimePoint::max()) timer_.StartAt(deadline, [this] { handle_.resume(); });
+}
+
+void Condition::Waiter::Unlink() {
+  (previous_ != nullptr ? previous_->next_ : condition_->first_) = next_;
+  (next_ != nullptr ? next_->previous_ : condition_->last_) = previous_;
+  condition_ = nullptr;
+}
+
+Condition::Condition(Condition&& other) noexcept
+    : loop_(other.loop_),
+      first_(std::exchange(other.first_, nullptr)),
+      last_(std::exchange(other.last_, nullptr)) {
+  for (Waiter* waiter = first_; waiter != nullptr; waiter = waiter->next_)
+    waiter->condition_ = this;
+}
+
+Condition::~Condition() {
+  while (first_ != nullptr) first_->Unlink();
+}
+
+Task<bool> Condition::WaitUntil(TimePoint deadline) {
+  Waiter waiter(*this);
+  waiter.SetDeadline(deadline);
+  co_await waiter;
+  co_return waiter.is_notified();
+}
+
+Task<> Condition::Wait() {
+  Waiter waiter(*this);
+  co_await waiter;
+}
 
 void Condition::NotifyAll() {
-  for (std::weak_ptr<Waiter>& reference : waiters_) {
-    const auto waiter = reference.lock();
-    if (!waiter) continue;
-    waiter->is_notified = true;
-    loop_.Defer([reference = std::move(reference)] {
-      if (reference.expired()) return;
-      const std::coroutine_handle<> handle = reference.lock()->handle;
-      handle.resume();
-    });
+  while (first_ != nullptr) {
+    Waiter& waiter = *first_;
+    waiter.Unlink();
+    waiter.is_notified_ = true;
+    loop_.Defer(Waiter::Resumption(waiter));
   }
-  waiters_.clear();
 }
 
 struct Semaphore::Waiter {

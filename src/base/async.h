@@ -25,7 +25,38 @@ Task<> YieldToLoop(EventLoop& loop);
 // A condition variable. Waiters check their predicate again after waking.
 class Condition {
  public:
+  // One suspension until a notification. As a local variable of the waiting coroutine it needs no
+  // allocation, and cancellation withdraws it.
+  class Waiter : public std::suspend_always {
+   public:
+    explicit Waiter(Condition& condition);
+    Waiter(const Waiter&) = delete;
+    Waiter& operator=(const Waiter&) = delete;
+    ~Waiter();
+
+    // Also resumes the coroutine at `deadline`.
+    void SetDeadline(TimePoint deadline);
+    void await_suspend(std::coroutine_handle<> caller) { handle_ = caller; }
+    bool is_notified() const { return is_notified_; }
+
+   private:
+    friend class Condition;
+    class Resumption;
+
+    void Unlink();
+
+    Condition* condition_;  // Null unless this is in its list.
+    Waiter* previous_;
+    Waiter* next_ = nullptr;
+    Resumption* resumption_ = nullptr;  // In the loop's queue.
+    std::coroutine_handle<> handle_;
+    Timer timer_;
+    bool is_notified_ = false;
+  };
+
   explicit Condition(EventLoop& loop) : loop_(loop) {}
+  Condition(Condition&& other) noexcept;
+  ~Condition();
 
   // Returns false if `deadline` passed before a notification.
   Task<bool> WaitUntil(TimePoint deadline);
@@ -33,9 +64,9 @@ class Condition {
   void NotifyAll();
 
  private:
-  struct Waiter;
   EventLoop& loop_;
-  std::vector<std::weak_ptr<Waiter>> waiters_;
+  Waiter* first_ = nullptr;
+  Waiter* last_ = nullptr;
 };
 
 // Carries one value from a callback to a coroutine. Copies share the value.
@@ -66,12 +97,19 @@ class Promise {
     std::optional<T> value;
   };
   static Task<T> WaitForValue(std::shared_ptr<State> state) {
-    if (!state->value) co_await state->condition.Wait();
+    if (!state->value) {
+      Condition::Waiter waiter(state->condition);
+      co_await waiter;
+    }
     co_return std::move(*state->value);
   }
   static Task<std::optional<T>> WaitForValueUntil(std::shared_ptr<State> state,
                                                   TimePoint deadline) {
-    if (!state->value) co_await state->condition.WaitUntil(deadline);
+    if (!state->value) {
+      Condition::Waiter waiter(state->condition);
+      waiter.SetDeadline(deadline);
+      co_await waiter;
+    }
     co_return std::move(state->value);
   }
 

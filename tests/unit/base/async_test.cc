@@ -35,6 +35,31 @@ TEST_F(AsyncTest, CancelledTaskRunsDestructorsAndNeverResumes) {
   EXPECT_THAT(events, ::testing::ElementsAre("destroyed"));
 }
 
+TEST_F(AsyncTest, ConditionResumesItsRemainingWaitersInOrderAfterAMove) {
+  Condition condition(*loop_);
+  std::vector<int> order;
+  const auto wait = [&](int index) -> Task<> {
+    co_await condition.Wait();
+    order.push_back(index);
+  };
+  TaskScope cancelled;
+  TaskScope scope;
+  for (int index = 0; index < 5; ++index) (index % 2 == 0 ? cancelled : scope).Spawn(wait(index));
+  cancelled.CancelAll();
+  scope.Spawn(wait(5));
+  Condition(std::move(condition)).NotifyAll();
+  RunFor(1ms);
+  EXPECT_THAT(order, ::testing::ElementsAre(1, 3, 5));
+}
+
+TEST_F(AsyncTest, WaiterTimesOutAfterItsConditionIsDestroyed) {
+  auto condition = std::make_unique<Condition>(*loop_);
+  Task<bool> wait = condition->WaitUntil(loop_->Now() + 1ms);
+  wait.Start();
+  condition.reset();
+  EXPECT_FALSE(loop_->RunTask(std::move(wait)));
+}
+
 TEST_F(AsyncTest, PromiseKeepsItsFirstValueAndTimesOutWithoutOne) {
   const Promise<int> promise(*loop_);
   EXPECT_EQ(loop_->RunTask(promise.WaitUntil(loop_->Now() + 1ms)), std::nullopt);
