@@ -16,8 +16,8 @@ ThreadPool::~ThreadPool() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  job_available_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (Worker& worker : workers_) worker.wakeup.notify_one();
+  for (Worker& worker : workers_) worker.thread.join();
 }
 
 void ThreadPool::Run(Callback work, Callback on_done) {
@@ -25,44 +25,67 @@ void ThreadPool::Run(Callback work, Callback on_done) {
   queued_.push_back({std::move(work), std::move(on_done)});
   const std::size_t job_count = queued_.size() + running_count_;
   lock.unlock();
-  if (job_count > threads_.size() && threads_.size() < max_thread_count_) {
+  if (job_count > workers_.size() && workers_.size() < max_thread_count_) {
     // At the host's thread limit, the existing threads run the job.
     const Status status = StartThread();
-    SF_CHECK(status.ok() || !threads_.empty());
+    SF_CHECK(status.ok() || !workers_.empty());
   }
-  job_available_.notify_one();
+  if (std::exchange(is_wakeup_deferred_, true)) return;
+  loop_.Defer(guard_.Bind([this] {
+    is_wakeup_deferred_ = false;
+    std::unique_lock queue_lock(mutex_);
+    WakeWorkerIfNeeded(queue_lock);
+  }));
 }
 
-Status ThreadPool::EnsureThread() { return threads_.empty() ? StartThread() : Status(); }
+void ThreadPool::WakeWorkerIfNeeded(std::unique_lock<std::mutex>& lock) {
+  if (queued_.empty() || is_waking_ || idle_workers_.empty()) return lock.unlock();
+  Worker& worker = *idle_workers_.back();
+  idle_workers_.pop_back();
+  worker.is_idle = false;
+  is_waking_ = true;
+  lock.unlock();
+  worker.wakeup.notify_one();
+}
+
+Status ThreadPool::EnsureThread() { return workers_.empty() ? StartThread() : Status(); }
 
 Duration ThreadPool::GetCpuTime() {
   Duration total{};
-  for (std::thread& thread : threads_) {
+  for (Worker& worker : workers_) {
     clockid_t clock{};
-    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) total += ReadClock(clock);
+    if (pthread_getcpuclockid(worker.thread.native_handle(), &clock) == 0)
+      total += ReadClock(clock);
   }
   return total;
 }
 
 Status ThreadPool::StartThread() {
+  Worker& worker = workers_.emplace_back();
   try {
-    threads_.emplace_back([this] { RunJobs(); });
+    worker.thread = std::thread([this, &worker] { RunJobs(worker); });
   } catch (const std::system_error& error) {
+    workers_.pop_back();
     return MakeSystemError("cannot start the thread " + name_, error.code().value());
   }
   return {};
 }
 
-void ThreadPool::RunJobs() {
+void ThreadPool::RunJobs(Worker& worker) {
   pthread_setname_np(pthread_self(), name_.c_str());
   std::unique_lock lock(mutex_);
-  while (true) {
-    job_available_.wait(lock, [this] { return is_stopping_ || !queued_.empty(); });
-    if (is_stopping_) return;
+  while (!is_stopping_) {
+    if (queued_.empty()) {
+      worker.is_idle = true;
+      idle_workers_.push_back(&worker);
+      worker.wakeup.wait(lock, [&] { return is_stopping_ || !worker.is_idle; });
+      is_waking_ = false;
+      continue;
+    }
     Job job = std::move(queued_.front());
     queued_.pop_front();
     ++running_count_;
-    lock.unlock();
+    WakeWorkerIfNeeded(lock);
     job.work();
     lock.lock();
     --running_count_;

@@ -15,6 +15,9 @@ namespace stripeflow {
 
 // The production Executor. It starts a thread only when all others are busy. Use and destroy it on
 // `loop`, which must outlive it. The caller bounds the number of queued jobs.
+//
+// A wake-up costs more than a short job. So the loop wakes one thread for all jobs of its current
+// events, and each thread that leaves a job in the queue wakes the next before it starts its own.
 class ThreadPool final : public Executor {
  public:
   // `name` is the threads' name in profiles, at most 15 characters.
@@ -34,18 +37,30 @@ class ThreadPool final : public Executor {
     Callback on_done;
   };
 
+  struct Worker {
+    std::thread thread;
+    std::condition_variable wakeup;
+    bool is_idle = false;
+  };
+
   Status StartThread();
-  void RunJobs();
+  // Releases `lock`.
+  void WakeWorkerIfNeeded(std::unique_lock<std::mutex>& lock);
+  void RunJobs(Worker& worker);
   void DeliverCompletions();
 
   EventLoop& loop_;
   const std::string name_;
   const std::size_t max_thread_count_;
-  std::vector<std::thread> threads_;
+  std::deque<Worker> workers_;
+  bool is_wakeup_deferred_ = false;
   LifetimeGuard guard_;
 
   std::mutex mutex_;
-  std::condition_variable job_available_;
+  // The last one is woken first, because its stack and heap are the likeliest to be cached.
+  std::vector<Worker*> idle_workers_;
+  // Whether a worker has been woken, and has not yet looked at the queue.
+  bool is_waking_ = false;
   std::deque<Job> queued_;
   std::vector<Job> finished_;
   std::size_t running_count_ = 0;

@@ -1,0 +1,34 @@
+#include "base/thread_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "base/async.h"
+#include "net/epoll_loop.h"
+
+namespace stripeflow {
+namespace {
+
+// The later rounds find idle threads, of which the loop wakes only one.
+TEST(ThreadPoolTest, RunsAsManyBlockedJobsAtOnceAsItHasThreads) {
+  constexpr int kThreadCount = 6;
+  const std::unique_ptr<EpollLoop> loop = *EpollLoop::Create();
+  ThreadPool pool(*loop, "test", kThreadCount);
+  for (int round = 0; round < 100; ++round) {
+    const int job_count = 1 + round % kThreadCount;
+    std::latch all_started(job_count);
+    int finished_count = 0;
+    const Promise<bool> done(*loop);
+    for (int index = 0; index < job_count; ++index) {
+      pool.Run([&] { all_started.arrive_and_wait(); },
+               [&] {
+                 if (++finished_count == job_count) done.Set(true);
+               });
+    }
+    ASSERT_TRUE(loop->RunTask(done.WaitUntil(loop->Now() + 1min))) << "round=" << round;
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow
