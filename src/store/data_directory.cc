@@ -7,11 +7,10 @@
 
 #include <fstream>
 
-#include <fstream>
-
 #include "base/durable_directory.h"
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
+#include "store/index/buffered_index.h"
 #include "store/index/rocksdb_index.h"
 #include "store/io/file_disk.h"
 #include "store/log/superblock.h"
@@ -69,7 +68,10 @@ Status RenameIndex(const std::filesystem::path& source, const std::filesystem::p
 Result<std::unique_ptr<Index>> OpenIndex(const std::filesystem::path& path, std::size_t cache_size,
                                          IndexMode mode) {
   const auto open = std::bind_front(OpenRocksDbIndex, path, cache_size);
-  if (mode == IndexMode::kReadWrite) return open(mode);
+  if (mode == IndexMode::kReadWrite) {
+    SF_ASSIGN_OR_RETURN(std::unique_ptr<Index> files, open(mode));
+    return CreateBufferedIndex(std::move(files));
+  }
   return OpenOverlayIndex(open, [path] {
     std::error_code error;
     return std::filesystem::space(path, error).available >= kMinIndexSpace;

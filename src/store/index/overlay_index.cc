@@ -3,76 +3,57 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "store/index/buffered_index.h"
 #include "store/store.h"
 
 namespace stripeflow {
 namespace {
 
-class OverlaySnapshot final : public IndexSnapshot {
+// Keeps the files from being reopened.
+class LockingSnapshot final : public IndexSnapshot {
  public:
-  // `lock` keeps `files` and `updates` from changing.
-  OverlaySnapshot(std::shared_lock<std::shared_mutex> lock,
-                  const Result<std::unique_ptr<Index>>& files, const IndexBatch& updates)
+  LockingSnapshot(std::shared_lock<std::shared_mutex> lock,
+                  const Result<std::unique_ptr<Index>>& files)
       : lock_(std::move(lock)),
         status_(files.status()),
-        files_(files.ok() ? (*files)->TakeSnapshot() : nullptr),
-        updates_(updates) {}
+        files_(files.ok() ? (*files)->TakeSnapshot() : nullptr) {}
 
   Result<std::optional<std::string>> Get(std::string_view key) override {
     SF_RETURN_IF_ERROR(status_);
-    const auto update = updates_.find(key);
-    if (update != updates_.end()) return update->second;
     return files_->Get(key);
   }
 
   Status Scan(std::string_view begin, std::string_view end, const Visitor& visitor) override {
     SF_RETURN_IF_ERROR(status_);
-    auto update = updates_.lower_bound(begin);
-    bool continues = true;
-    const auto visit_updates_before = [&](std::string_view limit) {
-      for (; continues && update != updates_.end() && update->first < limit; ++update) {
-        if (update->second) continues = visitor(update->first, *update->second);
-      }
-    };
-    SF_RETURN_IF_ERROR(files_->Scan(begin, end, [&](std::string_view key, std::string_view value) {
-      visit_updates_before(key);
-      const bool is_replaced = update != updates_.end() && update->first == key;
-      if (continues && !is_replaced) continues = visitor(key, value);
-      return continues;
-    }));
-    visit_updates_before(end);
-    return {};
+    return files_->Scan(begin, end, visitor);
   }
 
  private:
   const std::shared_lock<std::shared_mutex> lock_;
   const Status status_;
   const std::unique_ptr<IndexSnapshot> files_;
-  const IndexBatch& updates_;
 };
 
-class OverlayIndex final : public Index {
+// Refuses each Write and Flush with kIndexReadOnlyError until it can reopen the files for writing.
+class ReopeningIndex final : public Index {
  public:
-  OverlayIndex(std::unique_ptr<Index> files, IndexOpener open, Function<bool()> has_space)
+  ReopeningIndex(std::unique_ptr<Index> files, IndexOpener open, Function<bool()> has_space)
       : files_(std::move(files)), open_(std::move(open)), has_space_(std::move(has_space)) {}
 
   std::unique_ptr<IndexSnapshot> TakeSnapshot() override {
     const std::lock_guard turn(turn_mutex_);
     std::shared_lock lock(mutex_);
     if (is_writable_) return (*files_)->TakeSnapshot();
-    return std::make_unique<OverlaySnapshot>(std::move(lock), files_, updates_);
+    return std::make_unique<LockingSnapshot>(std::move(lock), files_);
   }
 
   Status Write(const IndexBatch& batch) override {
-    if (const auto lock = LockExclusively(); !is_writable_) {
-      for (const auto& [key, value] : batch) updates_.insert_or_assign(key, value);
-      return files_.status();
-    }
+    if (const auto lock = LockExclusively(); !is_writable_) return StoreUpdates(batch);
     return (*files_)->Write(batch);
   }
 
   Status Flush() override {
-    if (const auto lock = LockExclusively(); !is_writable_) return StoreUpdates();
+    if (const auto lock = LockExclusively(); !is_writable_) return StoreUpdates({});
     return (*files_)->Flush();
   }
 
@@ -102,13 +83,12 @@ class OverlayIndex final : public Index {
   }
 
   // The updates are one atomic write, so the files have either all of them or none.
-  Status StoreUpdates() {
+  Status StoreUpdates(const IndexBatch& updates) {
     if (has_space_()) {
       Status status = Reopen(IndexMode::kReadWrite);
-      if (status.ok()) status = (*files_)->Write(updates_);
+      if (status.ok()) status = (*files_)->Write(updates);
       if (status.ok()) status = (*files_)->Flush();
       is_writable_ = status.ok();
-      if (is_writable_) updates_.clear();
       if (status.code() != kIndexFullError) return status;
       SF_RETURN_IF_ERROR(Reopen(IndexMode::kReadOnly));
     }
@@ -126,7 +106,6 @@ class OverlayIndex final : public Index {
   // It does not change once `is_writable_` is set.
   Result<std::unique_ptr<Index>> files_;
   bool is_writable_ = false;
-  IndexBatch updates_;
   const IndexOpener open_;
   const Function<bool()> has_space_;
 };
@@ -135,7 +114,8 @@ class OverlayIndex final : public Index {
 
 Result<std::unique_ptr<Index>> OpenOverlayIndex(IndexOpener open, Function<bool()> has_space) {
   SF_ASSIGN_OR_RETURN(std::unique_ptr<Index> files, open(IndexMode::kReadOnly));
-  return std::make_unique<OverlayIndex>(std::move(files), std::move(open), std::move(has_space));
+  return CreateBufferedIndex(
+      std::make_unique<ReopeningIndex>(std::move(files), std::move(open), std::move(has_space)));
 }
 
 }  // namespace stripeflow

@@ -78,10 +78,12 @@ class RocksDbSnapshot final : public IndexSnapshot {
   ~RocksDbSnapshot() override { database_.ReleaseSnapshot(options_.snapshot); }
 
   Result<std::optional<std::string>> Get(std::string_view key) override {
+    if (last_found_ && last_found_->first == key) return std::optional(last_found_->second);
     std::string value;
     const rocksdb::Status status = database_.Get(options_, key, &value);
     if (status.IsNotFound()) return std::optional<std::string>();
     SF_RETURN_IF_ERROR(errors_.Convert(status));
+    last_found_.emplace(key, value);
     return std::optional(std::move(value));
   }
 
@@ -116,6 +118,8 @@ class RocksDbSnapshot final : public IndexSnapshot {
   rocksdb::DB& database_;
   const ErrorConverter& errors_;
   rocksdb::ReadOptions options_;
+  // The queries of one job often start with the entry of the same file.
+  std::optional<std::pair<std::string, std::string>> last_found_;
   // Creating an iterator costs as much as a short scan.
   std::unique_ptr<Cursor> idle_cursor_;
 };

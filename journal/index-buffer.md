@@ -1,0 +1,46 @@
+# A write buffer in front of RocksDB
+
+## Problem
+
+The index thread took a quarter of a server's CPU time in a checkpoint. For each 64 KiB unit it stored about four keys: the fragment, its member entry at the
+holder, and the keys that every commit rewrites (the head, the file, the segment, and the position of each member's home). Each insertion searched the memtable's
+skip list from the top, on caches that the data had just emptied. The profile had the searches and comparisons first, then RocksDB's fixed cost for each write,
+which Debian's build raises with its assertions and synchronization points.
+
+The least that the work needs is two new keys for each unit, appended to memory.
+
+## Options
+
+| Option | Result |
+|---|---|
+| **Collect the updates in sorted runs, and give RocksDB 192 KiB at a time** | Chosen. A rewritten key reaches RocksDB once for several hundred units. The others arrive in order, so that most insertions continue from the previous one. |
+| One value for a run of descriptors | Not built. The fragments of one commit to a shared file are not adjacent, so a run would have one member. It would also change the disk format, and every free and move. |
+| Shorter member entries | Not built. The cost follows the number of keys, not their size. |
+| A mutable map under a reader-writer lock | Not built. A listing holds its snapshot while it reads the disk, and commits would wait for it. |
+| An index of its own for the log | Not built. After the buffer, RocksDB's writes are 0.6% of the host's samples. Its lookups remain (below). |
+
+Runs are immutable, so a snapshot is a pointer to their list. A new run is merged with those that are less than three times as large, which leaves about four.
+Recovery is unchanged: RocksDB has no write-ahead log, so unflushed updates were already volatile, and the buffer passes on only whole batches.
+
+The buffer also replaces the map in which the index of a [full file system](../docs/disk-format.md#a-full-file-system) kept its updates.
+
+## Result
+
+16 servers in memory, 300 ranks, 1 MiB writes to one file. Both versions ran at the same time on the same four cores of a busy machine; mean of two runs.
+The new version also had the [other changes](cpu-per-unit.md) of this release.
+
+| CPU s/GB | Index threads | The server's other threads |
+|---|--:|--:|
+| Before | 0.90 | 2.96 |
+| After | 0.56 | 2.35 |
+
+The other threads gained 21%, so about 0.15 s/GB is the buffer's own gain.
+
+## Costs
+
+- The commit that fills the buffer waits for about 1,000 insertions.
+- Each lookup also searches the runs: 0.3% of the samples of a read.
+- A failed write of RocksDB is reported by a later commit, or by the next checkpoint.
+
+A read still seeks in the memtable and in each table for each unit, which is 6% of the host's samples. A snapshot now remembers its last point lookup, because
+the queries of one job on a shared file all begin with that file's entry, which was 2%.

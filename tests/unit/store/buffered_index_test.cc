@@ -1,0 +1,109 @@
+#include "store/index/buffered_index.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "simulator/simulated_index.h"
+#include "store/index/rocksdb_index.h"
+#include "unit/store/data_directory_fixture.h"
+
+namespace stripeflow::store_test {
+namespace {
+
+using Entries = std::vector<std::pair<std::string, std::string>>;
+
+Entries ListEntries(IndexSnapshot& snapshot, std::string_view begin, std::string_view end,
+                    std::size_t limit = SIZE_MAX) {
+  Entries entries;
+  EXPECT_OK(snapshot.Scan(begin, end, [&](std::string_view key, std::string_view value) {
+    entries.emplace_back(key, value);
+    return entries.size() < limit;
+  }));
+  return entries;
+}
+
+class BufferedIndexTest : public ::testing::Test {
+ protected:
+  std::unique_ptr<Index> CreateIndex(std::size_t buffer_size) {
+    return CreateBufferedIndex(
+        std::make_unique<simulator::SimulatedIndex>(files_, options_, random_), buffer_size);
+  }
+  std::string GenerateKey() { return std::to_string(random_.GenerateBelow(200)); }
+  IndexBatch GenerateBatch(int step) {
+    IndexBatch batch;
+    for (std::size_t count = random_.GenerateSkewed(1, 30); count > 0; --count) {
+      std::optional<std::string>& value = batch[GenerateKey()];
+      if (random_.Draw(0.7)) value = random_.Draw(0.1) ? "" : std::to_string(step);
+    }
+    return batch;
+  }
+
+  simulator::Random random_{1};
+  const simulator::DriveOptions options_;
+  simulator::IndexContents files_;
+};
+
+TEST_F(BufferedIndexTest, MatchesAnOrdinaryIndexAndPassesOnOnlyWholeBatches) {
+  const std::unique_ptr<Index> index = CreateIndex(4 * kKiB);
+  simulator::IndexContents expected_contents;
+  simulator::SimulatedIndex expected(expected_contents, options_, random_);
+  for (int step = 0; step < 2000; ++step) {
+    const auto previous_files = files_.entries;
+    const IndexBatch batch = GenerateBatch(step);
+    ASSERT_OK(index->Write(batch));
+    ASSERT_OK(expected.Write(batch));
+    const bool is_flushed = random_.Draw(0.02);
+    if (is_flushed) {
+      ASSERT_OK(index->Flush());
+      ASSERT_TRUE(files_.undo_batches.empty());
+    }
+    if (is_flushed || files_.entries != previous_files) {
+      ASSERT_EQ(files_.entries, expected_contents.entries);
+    }
+    const std::string begin = GenerateKey();
+    const std::string end = GenerateKey();
+    const std::size_t limit = random_.GenerateSkewed(1, 200);
+    ASSERT_EQ(*index->TakeSnapshot()->Get(begin), *expected.TakeSnapshot()->Get(begin));
+    ASSERT_EQ(ListEntries(*index->TakeSnapshot(), begin, end, limit),
+              ListEntries(*expected.TakeSnapshot(), begin, end, limit));
+  }
+}
+
+TEST_F(BufferedIndexTest, PassesOnNewKeysAtItsSizeButNoRewrittenKey) {
+  const std::unique_ptr<Index> index = CreateIndex(4 * kKiB);
+  for (int step = 0; step < 1000; ++step) ASSERT_OK(index->Write({{"head", std::to_string(step)}}));
+  EXPECT_TRUE(files_.entries.empty());
+  for (int step = 0; step < 1000; ++step) {
+    ASSERT_OK(index->Write({{std::to_string(step), std::string(100, 'x')}}));
+    ASSERT_GT(std::ssize(files_.entries), step - 41);
+  }
+}
+
+using ConcurrentBufferedIndexTest = DataDirectoryTest;
+
+// Batch `step` adds key `step` and stores the number of such keys.
+TEST_F(ConcurrentBufferedIndexTest, SnapshotsHaveWholeBatchesDuringWritesAndFlushes) {
+  const std::unique_ptr<Index> index = CreateBufferedIndex(
+      test::GetValue(OpenRocksDbIndex(parent_.GetPath("index"), kMiB, IndexMode::kReadWrite)),
+      kKiB);
+  std::atomic<bool> is_writing = true;
+  const std::jthread reader([&] {
+    while (is_writing) {
+      const std::unique_ptr<IndexSnapshot> snapshot = index->TakeSnapshot();
+      const std::size_t key_count = ListEntries(*snapshot, "0", ":").size();
+      EXPECT_EQ(snapshot->Get("count")->value_or("0"), std::to_string(key_count));
+    }
+  });
+  const std::jthread flusher([&] {
+    while (is_writing) EXPECT_OK(index->Flush());
+  });
+  for (int step = 1; step <= 5000; ++step) {
+    EXPECT_OK(index->Write({{std::to_string(step), ""}, {"count", std::to_string(step)}}));
+  }
+  is_writing = false;
+}
+
+}  // namespace
+}  // namespace stripeflow::store_test
