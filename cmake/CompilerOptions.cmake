@@ -4,7 +4,8 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
 # Line tables keep profiles and backtraces readable at a fraction of the size of full debug data.
-set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+# Position-independent code otherwise inlines no function that another library could replace.
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -fno-semantic-interposition -fno-plt")
 set(CMAKE_C_FLAGS_RELEASE "-O2 -g1")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)

@@ -15,4 +15,5 @@ target_link_libraries(
 if(NOT STRIPEFLOW_SANITIZE)
   find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
   target_link_libraries(stripeflow_executable PRIVATE ${MIMALLOC_LIBRARY})
+  set_source_files_properties(allocator.cc PROPERTIES COMPILE_DEFINITIONS STRIPEFLOW_USES_MIMALLOC)
 endif()
