@@ -33,8 +33,7 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
             [&mount] { return !IsAborted(mount.connection().descriptor); }),
       executor_(*loop_, "sf-fuse-inode", kMaxExecutorThreadCount),
       job_executor_(*loop_, "sf-fuse-job", kMaxExecutorThreadCount),
-      files_(link_, {*loop_, executor_, mount.connection()},
-             options.write_behind_size / options.shard_count),
+      files_(link_, {*loop_, executor_, mount.connection()}, options.write_behind_size),
       space_monitor_(link_, *network_, {.secret = options.cluster_key}) {
   loop_->SetSpinner([this](const Function<bool()>& poll) { link_.helpers().SpinIfActive(poll); });
 }

@@ -11,8 +11,10 @@
 namespace stripeflow::mount {
 namespace {
 
-// Under write-behind, smaller writes go to the mount's buffer.
-constexpr std::size_t kWriteBehindSizeLimit = 512 * kKiB;
+// Under write-behind, a larger write is buffered only while few calls are in progress. More of them
+// keep the disks busy by themselves, and the buffer's one event loop would limit their rate.
+constexpr std::size_t kMaxSmallWriteSize = 512 * kKiB - 1;
+constexpr std::size_t kMaxBufferedCallCount = 4;
 
 struct Transfer {
   bool is_write() const { return (message.flags & kTransferWrites) != 0; }
@@ -98,6 +100,13 @@ Task<Status> WriteFromBuffer(Shard& shard, Request& request, EngineFilePtr file,
   co_return co_await ContinueOn(owner, shard, request, FinishWrite, std::move(transfer));
 }
 
+bool ShouldBuffer(Shard& shard, const Handle& handle, const Transfer& transfer) {
+  if (!handle.may_buffer() || (transfer.message.flags & kTransferIsSynchronous) != 0) return false;
+  return transfer.message.size <= kMaxSmallWriteSize ||
+         (shard.mount().shared_buffers().lease_count() <= kMaxBufferedCallCount &&
+          handle.node->lock_holders.FindEarliestSession(shard.link().session()) == 0);
+}
+
 Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
   Handle& handle = shard.files().GetHandle(transfer.handle_id);
   FileNode& node = *handle.node;
@@ -109,8 +118,7 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
     co_return ReplyTransfer(shard, request, transfer, std::nullopt);
   SF_CO_ASSIGN_OR_RETURN(transfer.reservation, std::move(charge));
   transfer.writer_registration = RegisterWriter(request, node);
-  if (handle.may_buffer() && (transfer.message.flags & kTransferIsSynchronous) == 0 &&
-      extent.size < kWriteBehindSizeLimit) {
+  if (ShouldBuffer(shard, handle, transfer)) {
     if (node.lock_holders.FindEarliestSession(shard.link().session()) != 0) {
       co_return ReplyTransfer(shard, request, transfer, std::nullopt);
     }

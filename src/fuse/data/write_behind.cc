@@ -2,45 +2,60 @@
 
 #include <algorithm>
 
-#include "base/scope_exit.h"
+#include "base/task_group.h"
+#include "client/extent_list.h"
+#include "fuse/data/write_routing.h"
 
 namespace stripeflow::mount {
 namespace {
 
 constexpr std::size_t kMaxBatchSize = 4 * kMiB;
 constexpr std::size_t kMaxRunCount = 4096;
-constexpr std::size_t kMaxSizePerFile = 4 * kMaxBatchSize;
+// A file buffers this many full batches, or this many larger writes within half of the budget.
+constexpr std::size_t kPipelineDepth = 4;
 // Each write is a batch while other hosts write to the file.
 constexpr std::size_t kMaxBatchCount = 64;
 constexpr Duration kMaxBatchAge = 100ms;
 // Charged for each write, so that tiny writes cannot exceed the budget with their bookkeeping.
 constexpr std::size_t kOverheadSize = 64;
 
+std::size_t GetFileLimit(const WriteBehindBudget& budget, std::size_t write_size) {
+  return std::max(kPipelineDepth * kMaxBatchSize,
+                  std::min(kPipelineDepth * write_size, budget.capacity() / 2));
+}
+
+void RaiseVersions(std::map<ServerId, Version>& highest_versions, const WriteVersions& versions) {
+  for (const auto& [home, reply] : versions.grants)
+    highest_versions[home] = std::max(highest_versions[home], reply.grant.version);
+}
+
 }  // namespace
 
+bool WriteBehindBudget::TryReserve(std::size_t size) const {
+  std::size_t used_size = used_size_;
+  while (used_size + size <= capacity_) {
+    if (used_size_.compare_exchange_weak(used_size, used_size + size)) return true;
+  }
+  return false;
+}
+
 WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget,
-                                     EngineFilePtr file)
+                                     const Layout& layout, EngineFilePtr file)
     : link_(link),
       budget_(budget),
+      layout_(layout),
       file_(std::move(file)),
       submit_timer_(link.loop()),
       batch_finished_(link.loop()) {}
 
 Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session,
                                           BufferedWriter writer, QuotaReservation& reservation) {
-  ++add_count_;
-  const ScopeExit end_add([this] {
-    --add_count_;
-    ReleaseVersionsIfIdle();
-  });
-  Task<Result<WriteVersions>> fetch = link_.engine().FetchWriteVersions(
-      link_.FenceFile(session, file_), {offset, data.size()}, link_.GetDeadline());
-  const Result<WriteVersions> versions = co_await fetch;
-  SF_CO_RETURN_IF_ERROR(ConvertFenceError(versions.status()));
-  for (const auto& [home, reply] : versions->grants) {
-    unreleased_versions_[home] = std::max(unreleased_versions_[home], reply.grant.version);
-  }
-  while (!HasSpace(data.size() + kOverheadSize)) {
+  const std::size_t size = data.size() + kOverheadSize;
+  if (size > std::min(GetFileLimit(budget_, size), budget_.capacity())) co_return false;
+  const auto end_fetch = BeginFetch();
+  SF_CO_ASSIGN_OR_RETURN(const WriteVersions versions,
+                         co_await FetchVersions({offset, data.size()}, session));
+  while (!TryReserve(size)) {
     if (batches_.empty()) co_return false;
     if (batches_.begin()->first == open_number_) {
       SubmitOpenBatch();
@@ -48,8 +63,92 @@ Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, S
       co_await batch_finished_.Wait();
     }
   }
-  Append(offset, data, session, std::move(writer), std::move(reservation), *versions);
+  Append(offset, data, session, std::move(writer), std::move(reservation), versions);
   co_return true;
+}
+
+Task<Result<WriteVersions>> WriteBehindBuffer::FetchVersions(Extent extent, SessionId session) {
+  Task<Result<WriteVersions>> fetch = link_.engine().FetchWriteVersions(
+      link_.FenceFile(session, file_), extent, link_.GetDeadline());
+  Result<WriteVersions> versions = co_await fetch;
+  SF_CO_RETURN_IF_ERROR(ConvertFenceError(versions.status()));
+  RaiseVersions(unreleased_versions_, *versions);
+  co_return versions;
+}
+
+Task<Result<std::uint64_t>> WriteBehindBuffer::Read(std::uint64_t offset, MutableByteView buffer) {
+  SF_CO_ASSIGN_OR_RETURN(const std::optional<std::uint64_t> size, co_await TryRead(offset, buffer));
+  if (size) co_return *size;
+  co_await Drain();
+  co_return co_await ReadServers(offset, buffer);
+}
+
+Task<Result<std::optional<std::uint64_t>>> WriteBehindBuffer::TryRead(std::uint64_t offset,
+                                                                      MutableByteView buffer) {
+  constexpr std::optional<std::uint64_t> kMustDrain;
+  const std::uint64_t min_end = std::min(offset + buffer.size(), GetEndOffset());
+  const std::optional<Snapshot> snapshot = TakeSnapshot({offset, buffer.size()});
+  if (!snapshot) co_return kMustDrain;
+  RunningTask<Result<bool>> running_check(link_.loop(), CheckExclusion(*snapshot));
+  std::uint64_t covered_end = offset;
+  for (const Run& run : snapshot->runs) {
+    if (run.offset <= covered_end) covered_end = std::max(covered_end, client::GetEnd(run));
+  }
+  std::uint64_t size = 0;
+  if (covered_end < offset + buffer.size()) {
+    SF_CO_ASSIGN_OR_RETURN(size, co_await ReadServers(offset, buffer));
+    std::ranges::fill(buffer.subspan(size), std::byte{0});
+  }
+  SF_CO_ASSIGN_OR_RETURN(const bool is_exclusive, co_await running_check.Wait());
+  for (const Run& run : snapshot->runs) {
+    std::ranges::copy(run.data, &buffer[run.offset - offset]);
+    size = std::max(size, client::GetEnd(run) - offset);
+  }
+  // The rest is a hole, unless a truncate has cut the buffered write behind it.
+  co_return is_exclusive&& offset + size >= min_end ? size : kMustDrain;
+}
+
+std::optional<WriteBehindBuffer::Snapshot> WriteBehindBuffer::TakeSnapshot(Extent extent) const {
+  Snapshot snapshot;
+  std::map<ServerId, Version> last_versions = ended_versions_;
+  for (const auto& [number, batch] : batches_) {
+    for (const Run& run : batch.runs) {
+      const std::uint64_t start = std::max(run.offset, extent.offset);
+      const std::uint64_t end = std::min(client::GetEnd(run), extent.end());
+      if (start >= end) continue;
+      const ByteView bytes = ByteView(run.data).subspan(start - run.offset, end - start);
+      snapshot.runs.push_back({start, {bytes.begin(), bytes.end()}});
+      for (const ServerId home : client::ListHomes(layout_, {start, end - start})) {
+        const Version version = batch.versions.grants.at(home).grant.version;
+        if (std::exchange(last_versions[home], version) > version) return std::nullopt;
+        snapshot.first_versions.try_emplace(home, version);
+      }
+    }
+  }
+  return snapshot;
+}
+
+Task<Result<bool>> WriteBehindBuffer::CheckExclusion(const Snapshot& snapshot) {
+  if (snapshot.runs.empty()) co_return true;
+  // An append would wait for bytes that the request announces past those of the writes.
+  std::uint64_t start = UINT64_MAX;
+  std::uint64_t end = 0;
+  for (const Run& run : snapshot.runs) {
+    start = std::min(start, run.offset);
+    end = std::max(end, client::GetEnd(run));
+  }
+  const auto end_fetch = BeginFetch();
+  SF_CO_ASSIGN_OR_RETURN(const WriteVersions versions,
+                         co_await FetchVersions({start, end - start}, /*session=*/0));
+  co_return std::ranges::all_of(snapshot.first_versions, [&](const auto& entry) {
+    return entry.second >= versions.grants.at(entry.first).first_exclusive_version;
+  });
+}
+
+Task<Result<std::uint64_t>> WriteBehindBuffer::ReadServers(std::uint64_t offset,
+                                                           MutableByteView buffer) {
+  return link_.engine().Read(file_, {{offset, buffer}}, link_.GetDeadline(),
+                             BufferAccess::kExclusive);
 }
 
 Task<> WriteBehindBuffer::Drain(std::optional<Duration> max_age) {
@@ -81,9 +180,9 @@ std::uint64_t WriteBehindBuffer::GetEndOffset() const {
   return end_offset;
 }
 
-bool WriteBehindBuffer::HasSpace(std::size_t size) const {
-  return batches_.size() < kMaxBatchCount && used_size_ + size <= kMaxSizePerFile &&
-         budget_.used_size + size <= budget_.capacity;
+bool WriteBehindBuffer::TryReserve(std::size_t size) {
+  return batches_.size() < kMaxBatchCount && used_size_ + size <= GetFileLimit(budget_, size) &&
+         budget_.TryReserve(size);
 }
 
 void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId session,
@@ -115,7 +214,6 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
   const std::size_t size = data.size() + kOverheadSize;
   batch.size += size;
   used_size_ += size;
-  budget_.used_size += size;
   if (batch.size >= kMaxBatchSize || batch.runs.size() >= kMaxRunCount) SubmitOpenBatch();
 }
 
@@ -123,9 +221,7 @@ void WriteBehindBuffer::SubmitOpenBatch() {
   if (!batches_.contains(open_number_)) return;
   submit_timer_.Cancel();
   const std::uint64_t number = open_number_++;
-  for (const auto& [home, reply] : batches_.at(number).versions.grants) {
-    submitted_versions_[home] = std::max(submitted_versions_[home], reply.grant.version);
-  }
+  RaiseVersions(submitted_versions_, batches_.at(number).versions);
   batches_.at(number).write.Spawn(WriteBatch(number));
 }
 
@@ -144,6 +240,7 @@ Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
   std::vector<WriteExtent> extents;
   extents.reserve(batch.runs.size());
   for (const Run& run : batch.runs) extents.push_back({run.offset, run.data});
+  const AssistedTransfer assistance(link_, batch.size > 2 * kMaxBatchSize ? batch.size : 0);
   const Status status =
       co_await link_.WriteBackUnderLocks(batch.session, file_, std::move(extents), &batch.versions);
   // The batch owns this coroutine.
@@ -158,8 +255,9 @@ void WriteBehindBuffer::FinishBatch(std::uint64_t number, const Status& status) 
     last_failure_ = status.WithContext("an earlier buffered write failed");
   }
   for (auto& [job, write] : batch.job_writes) write.SetStatus(status.ok() ? status : last_failure_);
+  RaiseVersions(ended_versions_, batch.versions);
   used_size_ -= batch.size;
-  budget_.used_size -= batch.size;
+  WriteBehindBudget::Release(batch.size);
   batches_.erase(number);
   ReleaseVersionsIfIdle();
   batch_finished_.NotifyAll();

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 #include <vector>
 
+#include "base/scope_exit.h"
 #include "client/write/write_versions.h"
 #include "fuse/access/quota_table.h"
 #include "fuse/cluster_link.h"
@@ -11,10 +13,19 @@
 
 namespace stripeflow::mount {
 
-// The memory that the write-behind buffers of one event loop share.
-struct WriteBehindBudget {
-  std::size_t capacity = 0;
-  std::size_t used_size = 0;
+// The memory that the write-behind buffers of the process share. Each event loop has one such
+// object, with the same capacity.
+class WriteBehindBudget {
+ public:
+  explicit WriteBehindBudget(std::size_t capacity) : capacity_(capacity) {}
+
+  std::size_t capacity() const { return capacity_; }
+  bool TryReserve(std::size_t size) const;
+  static void Release(std::size_t size) { used_size_ -= size; }
+
+ private:
+  const std::size_t capacity_;
+  static inline std::atomic<std::size_t> used_size_ = 0;
 };
 
 struct BufferedWriter {
@@ -26,17 +37,21 @@ struct BufferedWriter {
   }
 };
 
-// Gathers one file's small writes into extent lists and writes those in the background.
+// Gathers one file's writes into extent lists and writes those in the background.
 class WriteBehindBuffer {
  public:
-  WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget, EngineFilePtr file);
+  WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget, const Layout& layout,
+                    EngineFilePtr file);
 
   // Takes the write's versions and copies `data`, after waiting for this file's earlier writes if
-  // the budget is used up. Returns false if other files use the whole budget; this buffer is then
-  // empty. `session` holds the writer's locks, or is 0. If it returns true, it has taken
+  // the budget is used up. Returns false if `data` is too large for it, or other files use it all.
+  // `session` holds the writer's locks, or is 0. If it returns true, it has taken
   // `reservation`.
   Task<Result<bool>> Add(std::uint64_t offset, ByteView data, SessionId session,
                          BufferedWriter writer, QuotaReservation& reservation);
+  // Reads from `offset` on, including the buffered bytes, and returns the size. It waits for their
+  // writes only if another connection may have replaced them (specs/buffered_read.pml).
+  Task<Result<std::uint64_t>> Read(std::uint64_t offset, MutableByteView buffer);
   // Waits until the writes that were added before this call are durable or have failed, or until
   // one of them has been buffered for `max_age`.
   Task<> Drain(std::optional<Duration> max_age = std::nullopt);
@@ -45,7 +60,7 @@ class WriteBehindBuffer {
 
   bool is_empty() const { return batches_.empty(); }
   // Whether no unfinished write has a version, or is fetching one.
-  bool is_idle() const { return is_empty() && add_count_ == 0; }
+  bool is_idle() const { return is_empty() && fetch_count_ == 0; }
   // The highest end offset of the unfinished writes, or 0.
   std::uint64_t GetEndOffset() const;
   std::uint64_t failure_count() const { return failure_count_; }
@@ -69,7 +84,29 @@ class WriteBehindBuffer {
     TaskScope write;
   };
 
-  bool HasSpace(std::size_t size) const;
+  // The buffered bytes of an extent.
+  struct Snapshot {
+    std::vector<Run> runs;  // A later one replaces the earlier ones.
+    std::map<ServerId, Version> first_versions;
+  };
+
+  // The buffer is not idle until the result is destroyed.
+  auto BeginFetch() {
+    ++fetch_count_;
+    return ScopeExit([this] {
+      --fetch_count_;
+      ReleaseVersionsIfIdle();
+    });
+  }
+  Task<Result<WriteVersions>> FetchVersions(Extent extent, SessionId session);
+  // Returns nullopt if the order of the batches may differ from that of the file's writes.
+  std::optional<Snapshot> TakeSnapshot(Extent extent) const;
+  // Whether no other write or truncate has a later version than the bytes of `snapshot`.
+  Task<Result<bool>> CheckExclusion(const Snapshot& snapshot);
+  // Returns nullopt if the caller must drain the buffer first.
+  Task<Result<std::optional<std::uint64_t>>> TryRead(std::uint64_t offset, MutableByteView buffer);
+  Task<Result<std::uint64_t>> ReadServers(std::uint64_t offset, MutableByteView buffer);
+  bool TryReserve(std::size_t size);
   void Append(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer,
               QuotaReservation reservation, const WriteVersions& versions);
   void SubmitOpenBatch();
@@ -80,14 +117,16 @@ class WriteBehindBuffer {
 
   ClusterLink& link_;
   WriteBehindBudget& budget_;
+  const Layout& layout_;
   EngineFilePtr file_;
   // By number. The one with `open_number_`, if present, is still being filled.
   std::map<std::uint64_t, Batch> batches_;
   std::uint64_t open_number_ = 0;
   std::map<ServerId, Version> submitted_versions_;   // The highest of each home.
+  std::map<ServerId, Version> ended_versions_;       // The same, of the finished batches.
   std::map<ServerId, Version> unreleased_versions_;  // The same, of all fetched ones.
   std::size_t used_size_ = 0;
-  std::size_t add_count_ = 0;  // Of the calls of Add in progress.
+  std::size_t fetch_count_ = 0;
   std::uint64_t failure_count_ = 0;
   Status last_failure_;
   Timer submit_timer_;

@@ -5,7 +5,7 @@
 namespace stripeflow::mount {
 
 FileTable::FileTable(ClusterLink& link, const KernelAccess& kernel, std::size_t write_behind_size)
-    : link_(link), kernel_(kernel), budget_{.capacity = write_behind_size} {}
+    : link_(link), kernel_(kernel), budget_(write_behind_size) {}
 
 std::shared_ptr<FileNode> FileTable::Find(FileId id) const {
   const auto entry = nodes_.find(id);

@@ -138,6 +138,16 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
   co_return co_await ReplyToRead(shard, request, call, *data);
 }
 
+Task<Status> ReadBuffered(Shard& shard, Request& request, WriteBehindBuffer& write_behind,
+                          ReadCall call) {
+  const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
+  const MutableByteView bytes(buffer.get(), call.extent.size);
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await write_behind.Read(call.extent.offset, bytes));
+  shard.mount().loads().Record(request.caller(), {.read_byte_count = size});
+  co_return co_await ReplyToRead(shard, request, call, bytes.first(size));
+}
+
 // Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.
 template <typename Method, typename... Arguments>
 Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
@@ -204,7 +214,8 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
                                                                        *call.ring_guard, transfer));
   }
   co_await handle.node->WriteBackStores(call.extent);
-  co_await DrainBeforeRead(*handle.node, call.extent);
+  if (call.extent.offset < handle.node->write_behind.GetEndOffset())
+    co_return co_await ReadBuffered(shard, request, handle.node->write_behind, std::move(call));
   call.is_file_being_written = handle.node->IsBeingWritten(shard.loop().Now() - kReadLeaseTerm);
   const TransferPath path = handle.transfer_path;
   co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file,
