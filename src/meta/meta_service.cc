@@ -39,7 +39,7 @@ namespace {
 constexpr Duration kEventLogInterval = 1s;
 constexpr Duration kStartupRetryDelay = 100ms;
 // Enough to fill the batches in flight. Further calls wait before the store's queues, in which they
-// would delay the renewals of leases.
+// would delay the maintenance.
 constexpr std::size_t kMaxOperationCount = 4 * BatchingStore::kMaxBatchSize;
 
 // The exceptions lead to the confirmation, or can do no harm on an old etcd.
@@ -86,13 +86,15 @@ class RunningService final : public MetaService {
         store_(batching_store_),
         space_(loop, database_),
         runner_(loop, store_),
-        views_(loop, store_, settings,
+        control_store_(loop, leased_store_),
+        control_runner_(loop, control_store_),
+        views_(loop, control_store_, settings,
                options.has_failover && settings.redundancy == Redundancy::kParity),
-        events_(runner_, guard_),
+        events_(control_runner_, guard_),
         event_compactor_(runner_, options.max_event_count),
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
-        membership_(runner_, views_, events_, guard_, options.rebuild_delay),
+        membership_(control_runner_, views_, events_, guard_, options.rebuild_delay),
         restores_(runner_, views_, guard_),
         witnesses_(runner_, views_, guard_, *exchange_),
         locks_(runner_, space_),
@@ -173,7 +175,7 @@ class RunningService final : public MetaService {
   }
 
   void RouteMembershipCalls() {
-    RouteOperation<ShutDownRequest>("shut_down", ShutDownServer);
+    RouteControlOperation<ShutDownRequest>("shut_down", ShutDownServer);
     RouteOperation<SetDrainingRequest>("set_draining",
                                        std::bind_front(SetDraining, std::ref(views_)));
     RouteOperation<UpdateDomainRequest>("update_domain",
@@ -247,7 +249,7 @@ class RunningService final : public MetaService {
   void RouteLockCalls() {
     RouteOperation<OpenSessionRequest>("open_session",
                                        std::bind_front(&SessionManager::Open, &sessions_));
-    RouteOperation<RenewSessionRequest>("renew_session", RenewSession);
+    RouteControlOperation<RenewSessionRequest>("renew_session", RenewSession);
     Route<CloseSessionRequest>("close_session",
                                std::bind_front(&SessionManager::Close, &sessions_));
     Route<ListSilentSessionsRequest>("list_silent_sessions",
@@ -267,7 +269,8 @@ class RunningService final : public MetaService {
         RepeatIfConfirmed(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
     tasks_.Spawn(RepeatIfConfirmed(WitnessUpdater::kPollInterval,
                                    [this] { return witnesses_.UpdateIfOutdated(); }));
-    tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return events_.SortNewEvents(); }));
+    tasks_.Spawn(
+        RepeatIfConfirmed(kEventLogInterval, [this] { return EventLog::SortNewEvents(store_); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(views_.settings().GetLeaseDuration(),
                                    [this] { return event_compactor_.Compact(); }));
@@ -344,12 +347,19 @@ class RunningService final : public MetaService {
     });
   }
 
+  // The same for a request without an id, which must not wait behind users' calls.
+  template <typename Request, typename Body>
+  void RouteControlOperation(std::string_view name, Body body) {
+    Route<Request>(name, [this, body](Request request) {
+      return control_runner_.Run<typename Request::Reply>(BindRequest(body, std::move(request)));
+    });
+  }
+
   template <typename Request, typename Reply>
   Task<Result<Reply>> RunWithPermit(Task<Result<Reply>> operation) {
     Semaphore::Permit permit;
     // Clients probe with GetRequestEpochRequest while their mutations wait for a permit.
-    if constexpr (kIsNoneOf<Request, RenewSessionRequest, ShutDownRequest,
-                            GetRequestEpochRequest>) {
+    if constexpr (!std::is_same_v<Request, GetRequestEpochRequest>) {
       permit = co_await operation_permits_.Acquire();
     }
     co_return co_await operation;
@@ -388,7 +398,7 @@ class RunningService final : public MetaService {
   Task<Result<LoadRates>> GetLoadRates() { co_return loads_.GetRates(runner_.loop().Now()); }
 
   Task<Result<ClusterView>> CopyView() {
-    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView(store_));
     ClusterView copy = *view;
     copy.service_time_ns = runner_.loop().GetUnixTimeNs();
     co_return copy;
@@ -433,6 +443,10 @@ class RunningService final : public MetaService {
   RecordingStore store_;
   SpaceLimiter space_;
   OperationRunner runner_;
+  // For the leases of servers and sessions, and for what a heartbeat returns. Users' calls never
+  // enter these queues.
+  BatchingStore control_store_;
+  OperationRunner control_runner_;
   Semaphore operation_permits_{runner_.loop(), kMaxOperationCount};
   ViewCache views_;
   EventLog events_;

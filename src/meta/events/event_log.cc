@@ -135,12 +135,12 @@ FileEventPage EventLog::BuildPage(const Window& window, ServerId server, Revisio
   return page;
 }
 
-Task<Status> EventLog::SortNewEvents() {
+Task<Status> EventLog::SortNewEvents(KeyValueStore& store) {
   while (true) {
     const KeyRange range = kNewEvents.GetRange(0, kSortEventCount);
-    SF_CO_ASSIGN_OR_RETURN(RangeResult page, co_await ReadRange(runner_.store(), range));
+    SF_CO_ASSIGN_OR_RETURN(RangeResult page, co_await ReadRange(store, range));
     if (page.entries.empty()) co_return Status();
-    Operation operation(runner_.store(), /*is_retry=*/false);
+    Operation operation(store, /*is_retry=*/false);
     for (KeyValue& entry : page.entries) {
       operation.Watch(entry.key, entry.revision);
       operation.Delete(entry.key);

@@ -26,8 +26,8 @@ class EventLog {
   // Fails for a server that is ahead of the log, until RollbackGuard has raised the revision.
   Task<Result<FileEventPage>> Read(ServerId server, Revision after_revision);
 
-  // Moves the new events to their revisions.
-  Task<Status> SortNewEvents();
+  // Moves the new events to their revisions, with transactions of `store`.
+  static Task<Status> SortNewEvents(KeyValueStore& store);
   // Deletes the sorted events that every server has applied.
   Task<Result<EmptyReply>> Trim(Operation& operation);
 

@@ -19,6 +19,9 @@ constexpr Duration kLivenessTimeout = 3 * kHeartbeatInterval;
 // Servers that stop together have sent their last heartbeats at different times. The first of them
 // to expire must not look like a single failure, so this replaces kLivenessTimeout at that moment.
 constexpr Duration kCommonFailureTimeout = 2 * kHeartbeatInterval;
+// The time between two rounds of heartbeats grows with the cluster, so a small one waits little.
+constexpr Duration kRoundIntervalPerServer = 1ms;
+constexpr Duration kMaxRoundInterval = 100ms;
 
 Task<Result<ServerRecord>> ReadServer(Operation& operation, ServerId id) {
   SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
@@ -196,6 +199,7 @@ Task<Result<HeartbeatReply>> Membership::TryHeartbeat(Operation& operation,
 Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connection_id,
                                                          HeartbeatRequest request) {
   last_renewals_.try_emplace(connection_id);
+  co_await WaitForHeartbeatRound();
   auto renewal = runner_.Run<HeartbeatReply>(
       [&](Operation& operation) { return TryHeartbeat(operation, request); });
   SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply, co_await renewal);
@@ -209,6 +213,14 @@ Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connectio
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await view_task);
   if (view->revision > request.known_view_revision) reply.view = *view;
   co_return reply;
+}
+
+Task<> Membership::WaitForHeartbeatRound() {
+  const TimePoint now = runner_.loop().Now();
+  const Duration interval = std::min(
+      kMaxRoundInterval, kRoundIntervalPerServer * std::ssize(views_.cached_view().servers));
+  if (round_time_ < now) round_time_ = std::max(now, round_time_ + interval);
+  co_await SleepUntil(runner_.loop(), round_time_);
 }
 
 Task<Status> Membership::HandleDisconnect(std::uint64_t connection_id) {

@@ -34,6 +34,8 @@ class Membership {
 
   Task<Result<RegisterReply>> TryRegister(Operation& operation, const RegisterRequest& request);
   Task<Result<HeartbeatReply>> TryHeartbeat(Operation& operation, const HeartbeatRequest& request);
+  // Heartbeats that start together share their transactions.
+  Task<> WaitForHeartbeatRound();
   Task<Status> StartRebuild(ServerId id);
   // Does nothing if the server has renewed its lease since `renewal`.
   Task<Status> MarkDown(Renewal renewal, bool is_expired);
@@ -44,6 +46,7 @@ class Membership {
   RollbackGuard& guard_;
   RebuildTimer rebuild_timer_;
   LeaseTracker tracker_;
+  TimePoint round_time_;  // Of the latest round of heartbeats, which may be in the future.
   std::map<std::uint64_t, Renewal> last_renewals_;  // By connection id.
 };
 

@@ -5,15 +5,23 @@ namespace {
 
 class MetadataOverloadTest : public MetaFixture {
  protected:
-  // Returns the number of create requests that all services have executed.
-  std::size_t CountExecutedCreates() const {
-    constexpr std::string_view kSample = "meta_call_latency_seconds_count{call=\"create\"}";
+  // Returns the sum of the metric `sample` over all services.
+  std::size_t SumMetric(std::string_view sample) const {
     std::size_t count = 0;
     for (const ServiceProcess& process : services_) {
       const std::string metrics = process.service->CollectMetrics().Serialize();
-      count += std::stoul(metrics.substr(metrics.find(kSample)).substr(kSample.size()));
+      count += std::stoul(metrics.substr(metrics.find(sample)).substr(sample.size()));
     }
     return count;
+  }
+  std::size_t CountTransactionsIn(Duration duration) {
+    const auto count_transactions = [this] {
+      return SumMetric("etcd_latency_seconds_count{direction=\"read\"}") +
+             SumMetric("etcd_latency_seconds_count{direction=\"write\"}");
+    };
+    const std::size_t initial_count = count_transactions();
+    simulator_.RunFor(duration);
+    return count_transactions() - initial_count;
   }
 };
 
@@ -38,8 +46,45 @@ TEST_F(MetadataOverloadTest, QueuedRequestsAreNotCopiedToOtherServices) {
     ASSERT_TRUE(reply.ok()) << reply.status().message();
   }
   simulator_.RunFor(10s);
-  const std::size_t executed_count = CountExecutedCreates();
+  const std::size_t executed_count = SumMetric("meta_call_latency_seconds_count{call=\"create\"}");
   EXPECT_LT(executed_count, kCallCount * 5 / 4);
+}
+
+TEST_F(MetadataOverloadTest, AHeartbeatDoesNotWaitBehindCreates) {
+  constexpr Duration kMaxTransactionTime = 100ms;
+  StartServers(2);
+  const HeartbeatRequest heartbeat = heartbeats_.extract(0).mapped();
+  const auto server = StartClient("server", 0);
+  std::vector<std::unique_ptr<ClientProcess>> clients;
+  faults_.request_delay = 100ms;
+  TaskScope creators;
+  const auto create_files = [this](MetaClient& meta, int index) -> Task<> {
+    for (int count = 0;; ++count) {
+      const CreateRequest request{.path = {.path = fmt::format("/{}-{}", index, count)}};
+      std::ignore = co_await meta.Call(request, GetDeadline());
+    }
+  };
+  for (int index = 0; index < 2000; ++index) {
+    if (index % 250 == 0) clients.push_back(StartClient(fmt::format("client{}", index), 0));
+    creators.Spawn(create_files(clients.back()->meta, index));
+  }
+  Duration total_time{};
+  for (int count = 0; count < 10; ++count) {
+    const TimePoint start_time = simulator_.Now();
+    ASSERT_TRUE(RunTask(server->meta.Call(heartbeat, GetDeadline())).ok());
+    total_time += simulator_.Now() - start_time;
+    simulator_.RunFor(100ms);
+  }
+  // A heartbeat takes three transactions.
+  EXPECT_LT(total_time / 10 / 1ms, 3 * kMaxTransactionTime / 1ms);
+}
+
+TEST_F(MetadataOverloadTest, HeartbeatsShareTheirTransactions) {
+  const std::size_t idle_count = CountTransactionsIn(5s);
+  StartServers(256);
+  simulator_.RunFor(2s);
+  // Each service runs ten rounds a second, of three transactions.
+  EXPECT_LE(CountTransactionsIn(5s) - idle_count, 5 * kServiceCount * 10 * 3 * 5 / 4);
 }
 
 }  // namespace
