@@ -16,6 +16,9 @@ new loss clears them.
 | One id range around the recovered copies | It can include files that were skipped, which would read as holes. |
 | Give a copy the state of its original | The original is also in etcd while the copy is not yet recovered. |
 
-**Cost.** etcd format 6. A list has at most 1,024 ranges of consecutive ids, and further copies still count as skipped.
+**Cost.** etcd format 6. A list has at most 1,024 ranges of consecutive ids, because every server stores it with the membership.
 
-**Test.** `RecoveredCopyTest`.
+**Beyond that bound,** further copies at first counted as skipped, without a warning. The recovery now refuses them. The list serves only the restore of another backup, and `reclaim --delete`
+gives that up and deletes the list, so `--recover-copies --delete` recovers any number. An unbounded list would exceed a message, and then block failovers. Merging ranges would turn skipped files into holes.
+
+**Tests.** `RecoveredCopyTest`, `MigrationTest.ACopyThatALaterRestoreCouldDamageIsRecoveredOnlyBeforeADeletion`.

@@ -24,36 +24,44 @@ class ReclaimCommand final : public MonitorCommand {
  private:
   Status RunOnCluster(ClusterMonitor& monitor) override {
     if (selects_silent_mounts_) return ReclaimOrphans(monitor);
+    nlohmann::json report = nlohmann::json::object();
+    const Status status = ReclaimFiles(monitor, report);
+    if (is_json() && !report.empty()) PrintJson(report);
+    return status;
+  }
+
+  Status ReclaimFiles(ClusterMonitor& monitor, nlohmann::json& report) const {
+    if (recovers_copies_) {
+      SF_RETURN_IF_ERROR(RecoverAndReport(monitor, report));
+      if (!deletes_) return {};
+    }
     SF_ASSIGN_OR_RETURN(const MigrationSurvey survey, SurveyMigrations(monitor));
     SF_ASSIGN_OR_RETURN(const auto copies, FindDetachedCopies(monitor, survey));
-    if (recovers_copies_) {
-      SF_RETURN_IF_ERROR(RecoverAndPrint(monitor, copies));
-      return survey.error;
-    }
     SF_RETURN_IF_ERROR(survey.error);
     SF_RETURN_IF_ERROR(CheckNoDetachedCopies(copies));
     SF_ASSIGN_OR_RETURN(const ClusterView view,
                         monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
     SF_ASSIGN_OR_RETURN(const StoredFiles files, ListUnknownFiles(monitor, view.servers));
     if (deletes_) SF_RETURN_IF_ERROR(DeleteFiles(monitor, view, files));
-    if (is_json()) {
-      PrintJson({{"unknown_file_count", files.size()}, {"is_deleted", deletes_}});
-    } else {
+    report.update({{"unknown_file_count", files.size()}, {"is_deleted", deletes_}});
+    if (!is_json()) {
       fmt::print("Files with data but no metadata: {}{}\n", files.size(),
                  deletes_ && !files.empty() ? " (now deleted)" : "");
     }
     return {};
   }
 
-  Status RecoverAndPrint(ClusterMonitor& monitor, const std::vector<DetachedCopy>& copies) const {
-    if (deletes_) return MakeError(EINVAL, "--recover-copies cannot be combined with --delete");
-    SF_RETURN_IF_ERROR(RecoverCopies(monitor, copies));
-    if (is_json()) {
-      PrintJson({{"recovered_file_count", copies.size()}});
-    } else {
-      fmt::print("Recovered files: {}\n", copies.size());
+  Status RecoverAndReport(ClusterMonitor& monitor, nlohmann::json& report) const {
+    SF_ASSIGN_OR_RETURN(const MigrationSurvey survey, SurveyMigrations(monitor));
+    SF_ASSIGN_OR_RETURN(const auto copies, FindDetachedCopies(monitor, survey));
+    if (deletes_) {
+      SF_RETURN_IF_ERROR(survey.error);
+      SF_RETURN_IF_ERROR(monitor.CallMeta(AllowUnlistedCopiesRequest(), kMetaTimeout));
     }
-    return {};
+    SF_RETURN_IF_ERROR(RecoverCopies(monitor, copies));
+    report["recovered_file_count"] = copies.size();
+    if (!is_json()) fmt::print("Recovered files: {}\n", copies.size());
+    return survey.error;
   }
 
   Status ReclaimOrphans(ClusterMonitor& monitor) const {

@@ -27,6 +27,7 @@
 #include "meta/restore/etcd_position_sampler.h"
 #include "meta/restore/restore_manager.h"
 #include "meta/restore/revision_mapper.h"
+#include "meta/restore/skipped_files.h"
 #include "meta/restore/witness_updater.h"
 #include "meta/service_metrics.h"
 #include "net/service.h"
@@ -207,6 +208,7 @@ class RunningService final : public MetaService {
         "wait_for_snapshots", std::bind_front(&RestoreManager::CheckSnapshotsSaved, &restores_));
     RouteOperation<ReleaseRetainedFilesRequest>(
         "release_retained_files", std::bind_front(ReleaseRetainedFiles, std::ref(views_)));
+    RouteOperation<AllowUnlistedCopiesRequest>("allow_unlisted_copies", AllowUnlistedCopies);
     Route<ProgressBarrierRequest>("progress_barrier", [this](ProgressBarrierRequest) {
       return membership_.CreateProgressBarrier();
     });

@@ -66,6 +66,15 @@ struct ReportMembershipRequest {
   SF_FIELDS(cluster_id, server, witness, snapshot, disk_id, disk_incarnation)
 };
 
+// Announces a ReleaseRetainedFilesRequest. Until then, the recovery of a copy succeeds even if etcd
+// has no room to list its id for a later restore.
+struct AllowUnlistedCopiesRequest {
+  static constexpr MessageType kType = 300;
+  using Reply = EmptyReply;
+  RequestId request_id;
+  SF_FIELDS(request_id)
+};
+
 // Empties FileIdFloorReply::retained_ids.
 struct ReleaseRetainedFilesRequest {
   static constexpr MessageType kType = 172;

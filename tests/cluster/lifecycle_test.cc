@@ -175,8 +175,9 @@ TEST(LifecycleTest, UpRefusesToStartWithoutTheDisks) {
 }
 
 TEST(LifecycleTest, AFileThatADrainHasCopiedIsRecoveredAfterARestore) {
-  for (const char* redundancy : {"none", "parity"}) {
-    SCOPED_TRACE(redundancy);
+  for (const auto& [redundancy, is_one_command] :
+       {std::pair("none", false), std::pair("parity", false), std::pair("none", true)}) {
+    SCOPED_TRACE(fmt::format("redundancy={} is_one_command={}", redundancy, is_one_command));
     const TestCluster cluster({"--servers", "4", "--redundancy", redundancy, "--failover", "off",
                                "--lease-duration", "5s"});
     const auto open_file = [&] {
@@ -198,8 +199,12 @@ TEST(LifecycleTest, AFileThatADrainHasCopiedIsRecoveredAfterARestore) {
     EXPECT_TRUE(FailsWith(cluster.Run({"reclaim", "--delete"}), "--recover-copies"));
     EXPECT_TRUE(
         FailsWith(cluster.Run({"server", "drain", "--id", "0", "--migrate"}), "--recover-copies"));
-    ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
-    ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--delete"})));
+    if (is_one_command) {
+      ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies", "--delete"})));
+    } else {
+      ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
+      ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--delete"})));
+    }
     ByteVector actual(kMiB);
     actual.resize(GetValue(open_file().Read(0, actual)));
     EXPECT_TRUE(actual == expected);

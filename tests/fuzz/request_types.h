@@ -48,23 +48,22 @@ using ServerRequests =
                BufferedVersionRequest, ReleaseBufferedVersionRequest>;
 
 // Every message that a metadata service accepts.
-using MetaRequests =
-    std::tuple<LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RenameRequest,
-               ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest, ReadDirectoryRequest,
-               ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest,
-               ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest,
-               CloseSessionRequest, ListSilentSessionsRequest, SetLockRequest, TestLockRequest,
-               GetClusterViewRequest, RegisterRequest, GetFileEventsRequest, HeartbeatRequest,
-               ShutDownRequest, SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest,
-               DeleteUnknownFileRequest, AcceptRestoreRequest, GetMembershipSnapshotRequest,
-               ReportMembershipRequest, WaitForSnapshotsRequest, ReleaseRetainedFilesRequest,
-               GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest,
-               FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
-               ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
-               ApplyStagedReplacementsRequest, StageReplacementRequest, GetPositionPeersRequest,
-               ReportUnreachableRequest, PublishPositionRequest, ExchangeEtcdPositionRequest,
-               UpdateWitnessesRequest, GetRequestEpochRequest, TruncateStateRequest,
-               AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest>;
+using MetaRequests = std::tuple<
+    LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RenameRequest,
+    ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest, ReadDirectoryRequest,
+    ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest,
+    ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
+    ListSilentSessionsRequest, SetLockRequest, TestLockRequest, GetClusterViewRequest,
+    RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
+    ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest, AcceptRestoreRequest,
+    GetMembershipSnapshotRequest, ReportMembershipRequest, WaitForSnapshotsRequest,
+    ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
+    ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
+    ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
+    ApplyStagedReplacementsRequest, StageReplacementRequest, GetPositionPeersRequest,
+    ReportUnreachableRequest, PublishPositionRequest, ExchangeEtcdPositionRequest,
+    UpdateWitnessesRequest, AllowUnlistedCopiesRequest, GetRequestEpochRequest,
+    TruncateStateRequest, AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -9,6 +9,7 @@
 #include "meta/namespace/file_id_floor.h"
 #include "meta/restore/generation.h"
 #include "meta/restore/revision_mapper.h"
+#include "meta/restore/skipped_files.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -215,8 +216,10 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore(bool keeps_staged_replacem
     // The servers that the backup names may have left.
     operation.Write(kWitnessesKey, WitnessRecord());
     operation.transaction().deletions.push_back(kRestoreReports.GetRange());
-    if (!keeps_staged_replacements)
+    if (!keeps_staged_replacements) {
       operation.transaction().deletions.push_back(kStagedReplacements.GetRange());
+      operation.Delete(kUnlistedCopiesKey);
+    }
     co_return EmptyReply();
   });
   co_return co_await accept;

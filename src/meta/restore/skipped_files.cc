@@ -8,8 +8,6 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr std::uint32_t kPageFileCount = 2048;
-// Bounds the size of a record. A copy that does not fit counts as skipped.
-constexpr std::size_t kMaxCopyRangeCount = 1024;
 
 bool ContainsId(const FileIdRanges& ranges, FileId id) {
   const auto range = std::ranges::upper_bound(ranges, id, {}, &FileIdRange::end);
@@ -22,8 +20,6 @@ void AddCopyIds(FileIdRanges& ranges, FileIdRange ids) {
   const auto last = std::ranges::upper_bound(ranges, ids.end, {}, &FileIdRange::begin);
   if (first != last) {
     ids = {std::min(ids.begin, first->begin), std::max(ids.end, std::prev(last)->end)};
-  } else if (ranges.size() >= kMaxCopyRangeCount) {
-    return;
   }
   ranges.insert(ranges.erase(first, last), ids);
 }
@@ -61,6 +57,24 @@ void WriteSkippedFiles(Operation& operation, const SkippedFiles& record) {
     operation.Write(key, record);
   }
   operation.Write(kMembershipKey, Marker());
+}
+
+Task<Status> ListRecoveredCopy(Operation& operation, FileId id) {
+  SF_CO_ASSIGN_OR_RETURN(auto copies, co_await operation.Read<FileIdRanges>(kRecoveredCopiesKey));
+  const std::size_t max_range_count = std::max(copies.value.size(), kMaxCopyRangeCount);
+  AddCopyIds(copies.value, {id, id + 1});
+  if (copies.value.size() <= max_range_count) {
+    operation.Write(kRecoveredCopiesKey, copies.value);
+    co_return Status();
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto permit, co_await operation.Read<Marker>(kUnlistedCopiesKey));
+  if (permit.exists()) co_return Status();
+  co_return MakeError(EOVERFLOW,
+                      "the ids of the recovered copies would form more than {} ranges, so the "
+                      "restore of another backup could "
+                      "damage them; restore the newest backup first, then run \"stripeflow reclaim "
+                      "--recover-copies --delete\"",
+                      kMaxCopyRangeCount);
 }
 
 // Finds the ranges of ids in which all files of one server were skipped.
@@ -148,9 +162,7 @@ Task<Status> NoteRecoveredCopy(Operation& operation, const FileInfo& copy,
                          co_await operation.Read<RevisionRanges>(kDiscardedRevisionsKey));
   // The backup may have been taken between the start of the migration and the creation of `copy`.
   const Revision creation_revision = FindNextRevision(discarded.value, migration_revision);
-  SF_CO_ASSIGN_OR_RETURN(auto copies, co_await operation.Read<FileIdRanges>(kRecoveredCopiesKey));
-  AddCopyIds(copies.value, {copy.id, copy.id + 1});
-  operation.Write(kRecoveredCopiesKey, copies.value);
+  SF_CO_RETURN_IF_ERROR(co_await ListRecoveredCopy(operation, copy.id));
   std::vector<KeyRange> keys;
   for (const ServerId id : copy.layout.servers) {
     for (const Table& table : {kSkippedFiles, kServers, kShards})
@@ -173,6 +185,12 @@ Task<Status> NoteRecoveredCopy(Operation& operation, const FileInfo& copy,
     WriteSkippedFiles(operation, stored.value);
   }
   co_return Status();
+}
+
+Task<Result<EmptyReply>> AllowUnlistedCopies(Operation& operation,
+                                             const AllowUnlistedCopiesRequest& /*request*/) {
+  operation.Write(kUnlistedCopiesKey, Marker());
+  co_return EmptyReply();
 }
 
 Task<Status> FindRestoredFiles(Operation& operation, MembershipSnapshot& snapshot) {
@@ -216,6 +234,7 @@ Task<Status> FindRestoredFiles(Operation& operation, MembershipSnapshot& snapsho
 Task<Status> ForgetSkippedFiles(Operation& operation) {
   operation.Delete(kDiscardedRevisionsKey);
   operation.Delete(kRecoveredCopiesKey);
+  operation.Delete(kUnlistedCopiesKey);
   const KeyRange keys = kSkippedFiles.GetRange();
   SF_CO_ASSIGN_OR_RETURN(const RangeResult records, co_await ReadRange(operation.store(), keys));
   for (const KeyValue& entry : records.entries) {

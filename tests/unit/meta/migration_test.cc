@@ -1,3 +1,4 @@
+#include "meta/restore/skipped_files.h"
 #include "meta_client/meta_session.h"
 #include "protocol/migration_messages.h"
 #include "unit/meta/meta_fixture.h"
@@ -53,6 +54,25 @@ TEST_F(MigrationTest, AMigrationIsRecordedForAsLongAsItsCopyExists) {
   }
   EXPECT_EQ(CountKeys(kMigratedFiles), 2);
   EXPECT_EQ(GetCode(CheckNotMigratedRequest{kept.original.id}), ESTALE);
+}
+
+TEST_F(MigrationTest, ACopyThatALaterRestoreCouldDamageIsRecoveredOnlyBeforeADeletion) {
+  constexpr FileId kFirstCopyId = 1'000'000;
+  const auto make_request = [&](FileId copy) {
+    const FileInfo original = *Create(fmt::format("/{}", copy));
+    return ReplaceFileRequest{.original = original,
+                              .copy = copy,
+                              .creates_copy = true,
+                              .origin = {.layout = original.layout}};
+  };
+  for (FileId index = 0; index < kMaxCopyRangeCount; ++index)
+    ASSERT_EQ(GetCode(make_request(kFirstCopyId + 3 * index)), 0);
+  const ReplaceFileRequest request = make_request(kFirstCopyId - 2);
+  EXPECT_EQ(GetCode(request), EOVERFLOW);
+  EXPECT_EQ(GetCode(StageReplacementRequest{request}), EOVERFLOW);
+  EXPECT_EQ(GetCode(make_request(kFirstCopyId + 1)), 0);  // It extends a range.
+  ASSERT_EQ(GetCode(AllowUnlistedCopiesRequest()), 0);
+  EXPECT_EQ(GetCode(request), 0);
 }
 
 TEST_F(MigrationTest, AListingShortensAPathThatExceedsAMessage) {

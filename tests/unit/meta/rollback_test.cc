@@ -281,8 +281,10 @@ TEST_F(RollbackTest, AChangeOfModeSupersedesThoseThatTheBackupLacks) {
 TEST_F(RollbackTest, NeitherAChangeNorItsRetrySucceedsBeforeItsLogPositionIsKnown) {
   const auto client = StartClient("creator", 0);
   const CreateRequest request{.path = {.path = "/new"}};
-  // The service must know the position of earlier changes, or the create would not even commit.
-  ASSERT_TRUE(RunTask(client->meta.Call(LookupRequest(), GetDeadline())).ok());
+  // The service needs a block of ids and the position of earlier changes, or the create would not
+  // even commit.
+  ASSERT_TRUE(
+      RunTask(client->meta.Call(CreateRequest{.path = {.path = "/earlier"}}, GetDeadline())).ok());
   faults_.is_status_unavailable = true;
   const Status status = RunTask(client->meta.Call(request, GetDeadline())).status();
   EXPECT_EQ(status.code(), ETIMEDOUT);
