@@ -27,7 +27,17 @@ Serial creates through the C library, with four servers capped at 20 MiB/s on a 
 
 It costs a second write for each save. `cluster up`, and servers on metadata hosts, do not set the option, because their other disk is etcd's.
 
+## Heartbeats
+
+They shared the queues of users' calls, and each took three transactions unless another one happened to arrive with it. They now have a `BatchingStore` of their own, and wait for a round.
+A timer in the store would have delayed each of the three steps, and servers that synchronize themselves would need a common clock.
+
+In the simulator, 256 servers caused 766 transactions a second before. `MetadataOverloadTest` now limits them to 112, for three services; the count no longer grows until a round exceeds a batch of 256.
+With transactions of up to 100 ms beside 2,000 creators, a heartbeat took 340 ms on average, and now takes less than the 300 ms of its own three transactions. A heartbeat waits up to 100 ms for its round.
+
 ## A slow leader
 
 The latency of transactions does not show which disk is slow, so the services compare the members' own totals of flush time, from the metrics that they already fetched for the quota.
 They need two intervals of 5 s, since a transfer is an election, and delays names until the next heartbeats.
+
+With the leader's disk capped at 50 IOPS, the leadership had moved after 20 s, and a checkpoint then ran at 99 MiB/s, against 92 MiB/s with healthy disks (one run each).

@@ -49,27 +49,51 @@ TEST_F(PowerLossTest, LayoutsAreNotLookedUpByEveryServer) {
   EXPECT_LT(meta.file_read_count() - initial_count, kServerCount * kFileCount / 4);
 }
 
-TEST_F(PowerLossTest, ProtectedFilesShareTheirCommits) {
-  const ServerNode& server = *scenario_.servers()[0];
-  const auto is_caught_up = [&] { return server.GetStatus().state == ServerState::kRebuilding; };
-  ASSERT_TRUE(scenario_.RunUntil(is_caught_up, kLongTimeout, "expected the end of the scan"));
-  const std::uint64_t initial_count = server.store()->GetStatistics().flush_count;
-  // The server logs these for each change of the view, and on a timer, whatever the repair does.
-  const auto read_variables = [&] {
-    return std::pair(server.store()->GetVariable(Variable::kEtcdLeaseRevision),
-                     server.store()->GetVariable(Variable::kConfirmedVersion));
-  };
-  auto variables = read_variables();
+// Counts the flushes of one server from the end of its scan to the end of its repair.
+struct RepairFlushCounter {
+  void Update(const ServerNode& server) {
+    const bool was_repairing =
+        std::exchange(is_repairing, server.GetStatus().state == ServerState::kRebuilding);
+    if (!was_repairing && !is_repairing) return;
+    const std::uint64_t previous_count =
+        std::exchange(last_count, server.store()->GetStatistics().flush_count);
+    // The server logs these for each change of the view, and on a timer, whatever the repair does.
+    const auto previous_variables =
+        std::exchange(variables, {server.store()->GetVariable(Variable::kEtcdLeaseRevision),
+                                  server.store()->GetVariable(Variable::kConfirmedVersion)});
+    if (!was_repairing) return;
+    flush_count += last_count - previous_count;
+    if (variables != previous_variables) ++unrelated_count;
+    has_ended = !is_repairing;
+  }
+
+  bool is_repairing = false;
+  bool has_ended = false;
+  std::uint64_t last_count = 0;
+  std::pair<std::uint64_t, std::uint64_t> variables;
+  std::uint64_t flush_count = 0;
   std::uint64_t unrelated_count = 0;
-  const auto has_repair_ended = [&] {
-    if (std::exchange(variables, read_variables()) != read_variables()) ++unrelated_count;
-    return !is_caught_up();
+};
+
+// The count of one server depends on the order of its peers' replies, so the limits are for the
+// mean.
+TEST_F(PowerLossTest, ProtectedFilesShareTheirCommits) {
+  std::vector<RepairFlushCounter> counters(kServerCount);
+  const auto have_repairs_ended = [&] {
+    for (ServerId id = 0; id < kServerCount; ++id) counters[id].Update(*scenario_.servers()[id]);
+    return std::ranges::all_of(counters, &RepairFlushCounter::has_ended);
   };
-  ASSERT_TRUE(scenario_.RunUntil(has_repair_ended, kLongTimeout, "expected the end of the repair"));
+  ASSERT_TRUE(
+      scenario_.RunUntil(have_repairs_ended, kLongTimeout, "expected the end of the repairs"));
+  std::uint64_t flush_count = 0;
+  std::uint64_t unrelated_count = 0;
+  for (const RepairFlushCounter& counter : counters) {
+    flush_count += counter.flush_count;
+    unrelated_count += counter.unrelated_count;
+  }
   // A commit for each file, 16 files at a time, would exceed both limits.
-  const std::uint64_t flush_count = server.store()->GetStatistics().flush_count - initial_count;
-  EXPECT_LT(flush_count - unrelated_count, 8U);
-  EXPECT_LT(flush_count, kFileCount / 16);
+  EXPECT_LT(flush_count - unrelated_count, kServerCount * 8U);
+  EXPECT_LT(flush_count, kServerCount * kFileCount / 16);
   EXPECT_TRUE(scenario_.RunUntilHealthy());
 }
 
