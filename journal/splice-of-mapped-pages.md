@@ -17,11 +17,12 @@ and delays the reply to their write-back. Meanwhile it reads the servers, answer
 
 - A separate process dirties the pages. The fault and the `munmap` wait for a reply while they hold the mmap lock, which any thread of the mount may need.
 - The delay ends after 250 ms, or if the read has to wait for a lower size of the inode. The read is then repeated with twice the time. So a silent server or a cycle of waits cannot block stores.
+- The worker skips the pages that `cachestat` shows under write-back, since its fault would wait for a reply that is being delayed. Beside five storing, writing and sending processes, the slowest round took 0.5 s instead of 1.3 to 2.0 s.
 - A fault drops the front inode's page first. That drop can block on a page whose read has not arrived yet, and which waits for the fault. So it starts again without the pages of each new read.
 
 **Limit.** A direct read writes to its pinned pages without a fault. If it ends during the delay, a second `splice` can miss its bytes until the drop.
 
 **Cost.** For each read-ahead window with pages that were mapped since the file was opened for reading and writing: one `fork`, one write-back without changes and one fence.
-Other files and other pages pay nothing.
+On a busy host, `sendfile` of 32 MiB took 0.8 to 2.4 s with all pages mapped, and 0.2 to 0.3 s with none. Other files and other pages pay nothing.
 
 **Test.** `MappedFileTest.SendfileCopiesAFileWithLoadedAndStoredPages`, `SendfileSeesEachStoreDuringAnotherSendfile` and `UntracedMappingTest.PinnedPagesSurviveEachCallOnTheirFile`.

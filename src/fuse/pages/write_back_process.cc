@@ -11,6 +11,7 @@
 #include <charconv>
 
 #include "fuse/connection/child_process.h"
+#include "fuse/pages/page_extents.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -27,6 +28,15 @@ struct Command {
   Extent extent;
 };
 
+bool IsUnderWriteBack(int file, Extent extent) {
+  // cachestat of Linux 6.5, whose range has the layout of an Extent.
+  constexpr long kCacheStatCall = 451;
+  struct {
+    std::uint64_t cached_count, dirty_count, write_back_count, evicted_count, recent_count;
+  } counts{};
+  return ::syscall(kCacheStatCall, file, &extent, &counts, 0) == 0 && counts.write_back_count != 0;
+}
+
 [[noreturn]] void RunWorker(const Command& command) {
   ::close(kSocket);
   std::array<char, 32> name{};
@@ -36,8 +46,13 @@ struct Command {
   const std::size_t size = command.extent.size;
   void* pages = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, offset);
   if (pages == MAP_FAILED) ::_exit(1);
-  // It changes no byte, and stops at the end of the file.
-  ::madvise(pages, size, MADV_POPULATE_WRITE);
+  for (std::size_t start = 0; start < size; start += kPageSize) {
+    // The fault would wait for a write-back that the mount is already delaying.
+    if (IsUnderWriteBack(file, {command.extent.offset + start, kPageSize})) continue;
+    // It changes no byte, and fails past the end of the file.
+    if (::madvise(static_cast<std::byte*>(pages) + start, kPageSize, MADV_POPULATE_WRITE) != 0)
+      break;
+  }
   ::_exit(::sync_file_range(file, offset, static_cast<off_t>(size), SYNC_FILE_RANGE_WRITE));
 }
 
