@@ -23,6 +23,9 @@ install(DIRECTORY ${packaging}/systemd/ DESTINATION lib/systemd/system
         FILES_MATCHING PATTERN "*.service" PATTERN "*.timer")
 install(PROGRAMS ${packaging}/mount.fuse.stripeflow TYPE SBIN)
 install(FILES ${packaging}/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME stripeflow.conf)
+install(FILES ${packaging}/systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-stripeflow.conf)
+install(FILES ${packaging}/systemd/modules-load.conf DESTINATION lib/modules-load.d
+        RENAME stripeflow.conf)
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/stripeflow TYPE INCLUDE COMPONENT dev)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/stripeflow-dev COMPONENT dev)

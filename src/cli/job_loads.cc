@@ -39,7 +39,7 @@ std::vector<JobLoad> FetchJobLoads(ClusterMonitor& monitor, Duration timeout) {
 
 Json DescribeJobLoads(const std::vector<JobLoad>& loads) {
   std::vector<JobLoad> user_loads = loads;
-  for (JobLoad& load : user_loads) load.job.clear();
+  for (JobLoad& load : user_loads) load = {load.uid, {}, load.amount};
   return {{"jobs", DescribeLoads(loads)},
           {"users", DescribeLoads(RankJobLoads(user_loads, kMaxLoadEntryCount))}};
 }

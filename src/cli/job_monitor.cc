@@ -175,7 +175,7 @@ void JobMonitor::ReceiveFromConnections(std::vector<std::string>& failures) {
       [&](Connection& connection) { return !ReceiveMessages(connection, failures); });
 }
 
-bool JobMonitor::ReceiveMessages(Connection& connection, std::vector<std::string>& failures) const {
+bool JobMonitor::ReceiveMessages(Connection& connection, std::vector<std::string>& failures) {
   while (true) {
     JobMessage message;
     ucred sender{.uid = static_cast<uid_t>(-1)};
@@ -191,6 +191,7 @@ bool JobMonitor::ReceiveMessages(Connection& connection, std::vector<std::string
       if (auto cause = DescribeLibraryReport(message)) failures.push_back(*cause);
       return false;
     } else if (!connection.mount_point || message.type == JobMessageType::kGoodbye) {
+      if (connection.mount_point) usage_ += message.GetUsage();
       return false;
     } else if (message.type == JobMessageType::kUnattributedFailure) {
       if (MayBeOwnFailure(message, connection.socket.get())) failures.push_back(message.GetText());

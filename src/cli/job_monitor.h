@@ -24,6 +24,8 @@ class JobMonitor {
   std::vector<std::string> ReceiveFailures();
   // Ends the job, waits for the mounts that it has used, and returns its remaining failures.
   std::vector<std::string> Finish();
+  // Call it after Finish.
+  const JobUsage& usage() const { return usage_; }
 
  private:
   struct Connection {
@@ -42,7 +44,7 @@ class JobMonitor {
   std::optional<std::string> DescribeLibraryReport(const JobMessage& message) const;
   Status SetJobVariable(std::string_view job_name);
   // Returns false if the connection has ended.
-  bool ReceiveMessages(Connection& connection, std::vector<std::string>& failures) const;
+  bool ReceiveMessages(Connection& connection, std::vector<std::string>& failures);
   void ReceiveFromConnections(std::vector<std::string>& failures);
 
   FileDescriptor listener_;
@@ -52,6 +54,7 @@ class JobMonitor {
   // The mount points of the descriptors that the job inherits. No open announces their use.
   std::map<int, std::string> inherited_descriptors_;
   std::list<Connection> connections_;
+  JobUsage usage_;
 };
 
 }  // namespace stripeflow

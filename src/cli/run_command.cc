@@ -1,11 +1,15 @@
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "cli/command.h"
 #include "cli/command_process.h"
 #include "cli/job_monitor.h"
+#include "cli/job_summary.h"
 #include "cli/output.h"
+#include "mount_protocol/job_advice.h"
 
 namespace stripeflow {
 namespace {
@@ -19,6 +23,20 @@ constexpr std::size_t kMaxPrintedFailureCount = 10;
 // For Open MPI 4 and 5.
 constexpr std::array kAgentVariables = {"OMPI_MCA_orte_fork_agent",
                                         "PRTE_MCA_odls_base_exec_agent"};
+
+constexpr std::array kRankVariables = {"PMIX_RANK", "PMI_RANK", "OMPI_COMM_WORLD_RANK",
+                                       "SLURM_PROCID"};
+// gfortran reads its variable as an int.
+constexpr std::uint64_t kMaxBufferSize = 1024 * kMiB;
+
+// A job may have a `run` around its launcher, and one for each rank.
+bool IsFirstRunOfJob() {
+  return std::getenv(kJobVariable) == nullptr &&
+         std::ranges::none_of(kRankVariables, [](const char* name) {
+           const char* const rank = std::getenv(name);
+           return rank != nullptr && std::string_view(rank) != "0";
+         });
+}
 
 // The library is in lib/ of a build tree, and in a subdirectory of it in a Debian package.
 Result<fs::path> FindPreloadLibrary(const fs::path& executable) {
@@ -57,12 +75,21 @@ class RunCommand final : public Command {
         .Require();
     options.AddFlag("write-behind", uses_write_behind_,
                     "Buffer the job's small writes; they are durable only after fsync or close");
+    options.AddSize(
+        "buffer-size", buffer_size_,
+        "The write buffer of C streams and of gfortran's unformatted files; 0 for their defaults",
+        0, kMaxBufferSize);
+    options.AddFlag("summary", prints_summary_,
+                    "Print the job's bytes, rates, call sizes and waiting times to stderr");
+    options.AddFlag("json", is_json_, "Print the summary as one line of JSON");
     options.AddFlag("abort-on-error", aborts_on_error_,
                     "Send SIGTERM to the command at its first failed I/O call");
     options.AddFlag("no-preload", skips_preload_, "Send all I/O through the kernel");
   }
 
   Status Run(const OptionSet& /*options*/) override {
+    const bool may_advise = IsFirstRunOfJob();
+    const auto start_time = std::chrono::steady_clock::now();
     JobMonitor monitor;
     SF_RETURN_IF_ERROR(monitor.Start(uses_write_behind_));
     SF_RETURN_IF_ERROR(SetEnvironment());
@@ -82,6 +109,7 @@ class RunCommand final : public Command {
                                failure_count_));
       if (exit_status_ == 0) exit_status_ = kIoFailureStatus;
     }
+    PrintUsage(monitor.usage(), std::chrono::steady_clock::now() - start_time, may_advise);
     return {};
   }
 
@@ -93,12 +121,33 @@ class RunCommand final : public Command {
     const fs::path executable = fs::read_symlink("/proc/self/exe", error);
     if (error) return MakeSystemError("read /proc/self/exe", error.value());
     if (!skips_preload_) SF_RETURN_IF_ERROR(AddPreloadLibrary(executable));
+    std::string buffer_option;
+    if (buffer_size_ != 0) {
+      const std::string size = std::to_string(buffer_size_);
+      ::setenv(kBufferSizeVariable, size.c_str(), 1);
+      ::setenv("GFORTRAN_UNFORMATTED_BUFFER_SIZE", size.c_str(), 1);
+      buffer_option = fmt::format("--buffer-size {} ", size);
+    }
     // Makes an mpirun below this process start every rank, on every host, under its own `run`.
     const std::string agent = fmt::format(
-        "{} run {}{}{}--", executable.string(), uses_write_behind_ ? "--write-behind " : "",
-        aborts_on_error_ ? "--abort-on-error " : "", skips_preload_ ? "--no-preload " : "");
+        "{} run {}{}{}{}--", executable.string(), uses_write_behind_ ? "--write-behind " : "",
+        buffer_option, aborts_on_error_ ? "--abort-on-error " : "",
+        skips_preload_ ? "--no-preload " : "");
     for (const char* name : kAgentVariables) ::setenv(name, agent.c_str(), 0);
     return {};
+  }
+
+  void PrintUsage(const JobUsage& usage, Duration elapsed_time, bool may_advise) const {
+    const std::optional<std::string> advice =
+        AdviseOnJob(usage, elapsed_time, {uses_write_behind_, buffer_size_ != 0});
+    if (is_json_) {
+      Json summary = DescribeJobUsage(usage, elapsed_time);
+      summary["advice"] = advice ? Json(*advice) : Json();
+      std::fputs((FormatJson(summary) + '\n').c_str(), stderr);
+      return;
+    }
+    if (prints_summary_) std::fputs(FormatJobUsage(usage, elapsed_time).c_str(), stderr);
+    if (advice && may_advise) PrintMessage(*advice);
   }
 
   void HandleFailure(const std::string& report) {
@@ -108,6 +157,9 @@ class RunCommand final : public Command {
 
   std::vector<std::string> command_;
   bool uses_write_behind_ = false;
+  std::uint64_t buffer_size_ = 0;
+  bool prints_summary_ = false;
+  bool is_json_ = false;
   bool aborts_on_error_ = false;
   bool skips_preload_ = false;
   CommandProcess process_;
@@ -123,6 +175,7 @@ const CommandRegistration<RunCommand> kRegistration(
          "through shared memory. The exit status is the program's, or 74 if the program reported "
          "success although some of its I/O failed.",
      .examples = {"stripeflow run -- ./model", "mpirun -n 64 stripeflow run -- ./model",
+                  "stripeflow run --summary --buffer-size 4MiB -- ./model",
                   "stripeflow run --abort-on-error -- mpirun -n 64 ./model"}});
 
 }  // namespace

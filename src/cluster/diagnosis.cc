@@ -25,6 +25,8 @@ namespace {
 // A server needs one descriptor for each client process, and a burst of them connects at once.
 constexpr std::uint64_t kMinDescriptorLimit = 16384;
 constexpr std::uint64_t kMinListenBacklog = 4096;
+// 16 MiB, and a page for a buffer that is not aligned.
+constexpr std::uint64_t kMinFusePageLimit = 4097;
 constexpr int kFlushSampleCount = 9;
 constexpr Duration kMaxFlushLatency = 50ms;
 constexpr Duration kProbeTimeout = 3s;
@@ -55,10 +57,24 @@ Finding CheckDescriptorLimit() {
                                  kMinDescriptorLimit));
 }
 
+Result<std::uint64_t> ReadKernelSetting(const std::string& path) {
+  const Result<std::string> text = ReadTextFile(path);
+  return text.ok() ? ParseUnsigned(text->substr(0, text->find('\n'))) : text.status();
+}
+
+Finding CheckFuseRequestSize() {
+  const Result<std::uint64_t> limit = ReadKernelSetting("/proc/sys/fs/fuse/max_pages_limit");
+  return MakeFinding(
+      "fuse requests", !limit.ok() || *limit >= kMinFusePageLimit, Severity::kWarning,
+      limit.ok() ? fmt::format("fs.fuse.max_pages_limit is {}", *limit)
+                 : "this kernel has no setting for their size",
+      fmt::format(
+          "for faster large calls, run this before mounting: sysctl fs.fuse.max_pages_limit={}",
+          kMinFusePageLimit));
+}
+
 Finding CheckListenBacklog() {
-  const Result<std::string> text = ReadTextFile("/proc/sys/net/core/somaxconn");
-  const Result<std::uint64_t> size =
-      text.ok() ? ParseUnsigned(text->substr(0, text->find('\n'))) : text.status();
+  const Result<std::uint64_t> size = ReadKernelSetting("/proc/sys/net/core/somaxconn");
   return MakeFinding(
       "listen backlog", size.ok() && *size >= kMinListenBacklog, Severity::kWarning,
       size.ok() ? fmt::format("net.core.somaxconn is {}", *size) : size.status().message(),
@@ -263,7 +279,8 @@ std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterS
 }
 
 std::vector<Finding> DiagnoseHost() {
-  return {CheckDescriptorLimit(), CheckListenBacklog(), CheckFuse(), CheckEtcd()};
+  return {CheckDescriptorLimit(), CheckListenBacklog(), CheckFuse(), CheckFuseRequestSize(),
+          CheckEtcd()};
 }
 
 std::vector<Finding> DiagnoseDisk(const std::string& directory) {

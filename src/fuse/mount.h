@@ -83,7 +83,7 @@ class Mount {
   RingDetector rings_;
   QuotaTable quotas_;
   JobTable jobs_{options_.mount_point};
-  LoadRecorder loads_;
+  LoadRecorder loads_{jobs_.usage()};
   LeasedBlockTable leased_blocks_{clock_};
   Session session_{nullptr, fuse_session_destroy};
   std::unique_ptr<BackingConnection> backing_;

@@ -73,6 +73,7 @@ Task<> Shard::RunRequest(Request request, BoundOperation operation) {
   const ScopeExit report_cancellation([&] {
     if (is_stopping_) ReportCancelledRequest(*this, request);
   });
+  const JobWait job_wait(*this, request);
   // An open repeats this, and fails if it cannot connect.
   Result<JobSettings> jobs = JobSettings();
   if (MayStartJob(*this, request)) jobs = co_await FindCallerJobs(*this, request);

@@ -52,6 +52,17 @@ JobMessage JobMessage::Create(JobMessageType type, std::string_view text) {
   return message;
 }
 
+JobMessage JobMessage::CreateGoodbye(const JobUsage& usage) {
+  static_assert(sizeof(usage) <= sizeof(text));
+  return Create(JobMessageType::kGoodbye, AsString(std::as_bytes(std::span(&usage, 1))));
+}
+
+JobUsage JobMessage::GetUsage() const {
+  JobUsage usage;
+  std::memcpy(static_cast<void*>(&usage), text.data(), sizeof(usage));
+  return usage;
+}
+
 std::string JobMessage::GetText() const {
   return {text.data(), ::strnlen(text.data(), text.size())};
 }

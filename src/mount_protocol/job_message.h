@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "mount_protocol/job_usage.h"
+
 // What mounts and the preload library send to `run`: see job.h.
 namespace stripeflow {
 
@@ -13,6 +15,8 @@ namespace stripeflow {
 // mount at the job's start.
 inline constexpr const char* kJobVariable = "STRIPEFLOW_JOB";
 inline constexpr std::size_t kMaxJobVariableSize = 32768;
+// The size of the buffers of C streams, in decimal: see `run --buffer-size`.
+inline constexpr const char* kBufferSizeVariable = "STRIPEFLOW_BUFFER_SIZE";
 
 enum class JobMessageType : std::uint64_t {
   kHello,
@@ -35,7 +39,9 @@ enum class JobMessageType : std::uint64_t {
 struct JobMessage {
   // Truncates `text`.
   static JobMessage Create(JobMessageType type, std::string_view text = {});
+  static JobMessage CreateGoodbye(const JobUsage& usage);
   std::string GetText() const;
+  JobUsage GetUsage() const;
 
   JobMessageType type = JobMessageType::kHello;
   std::uint64_t device = 0;
@@ -43,7 +49,8 @@ struct JobMessage {
     std::uint64_t file_id = 0;
     std::uint64_t secret;
   };
-  std::array<char, 1024> text{};  // The mount point for kHello, or the cause of a failure.
+  // The mount point for kHello, a JobUsage for kGoodbye, or the cause of a failure.
+  std::array<char, 1024> text{};
 };
 
 // Whether the canonical `path` is `directory` or below it.

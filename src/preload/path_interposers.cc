@@ -1,4 +1,4 @@
-// The calls with a path. They only observe the result: see unserved_calls.h.
+// The calls with a path. They only observe the result: see unserved_calls.h and stream_buffer.h.
 
 #include <dirent.h>
 #include <fcntl.h>
@@ -12,6 +12,7 @@
 
 #include "preload/next_function.h"
 #include "preload/size_limit.h"
+#include "preload/stream_buffer.h"
 #include "preload/unserved_calls.h"
 
 namespace {
@@ -81,7 +82,8 @@ int __openat_2(int directory, const char* path, int flags) {
 }
 
 FILE* fopen(const char* path, const char* mode) {
-  return CheckCall(AT_FDCWD, path, SF_NEXT(fopen)(path, mode));
+  return stripeflow::preload::SetStreamBuffer(CheckCall(AT_FDCWD, path, SF_NEXT(fopen)(path, mode)),
+                                              mode);
 }
 
 DIR* opendir(const char* path) { return CheckCall(AT_FDCWD, path, SF_NEXT(opendir)(path)); }

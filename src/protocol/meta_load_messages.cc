@@ -2,15 +2,19 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 namespace stripeflow {
 
 std::vector<JobLoad> RankJobLoads(const std::vector<JobLoad>& loads, std::size_t max_count) {
-  std::map<std::pair<std::uint32_t, std::string>, LoadAmount> sums;
-  for (const JobLoad& load : loads) sums[{load.uid, load.job}] += load.amount;
+  std::map<std::tuple<std::uint32_t, std::string, bool>, LoadAmount> sums;
+  for (const JobLoad& load : loads) sums[{load.uid, load.job, load.is_batch_job}] += load.amount;
   std::vector<JobLoad> ranked;
   ranked.reserve(sums.size());
-  for (const auto& [key, amount] : sums) ranked.push_back({key.first, key.second, amount});
+  for (const auto& [key, amount] : sums) {
+    const auto& [uid, job, is_batch_job] = key;
+    ranked.push_back({uid, job, amount, is_batch_job});
+  }
   std::ranges::stable_sort(ranked, std::greater(),
                            [](const JobLoad& load) { return load.amount.GetWeight(); });
   if (ranked.size() <= max_count) return ranked;

@@ -39,7 +39,8 @@ struct JobLoad {
   std::uint32_t uid = 0;
   std::string job;
   LoadAmount amount;
-  SF_FIELDS(uid, job, amount)
+  bool is_batch_job = false;  // `job` is a batch system's id, and not the name of a command.
+  SF_FIELDS(uid, job, amount, is_batch_job)
 };
 
 // Adds up equal jobs and orders them by descending weight. Those past `max_count` - 1 become one.

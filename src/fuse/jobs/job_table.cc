@@ -73,7 +73,7 @@ JobConnection::JobConnection(FileDescriptor socket) : socket_(std::move(socket))
   ::getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &credentials_, &size);
 }
 
-JobConnection::~JobConnection() { Send(JobMessage::Create(JobMessageType::kGoodbye)); }
+JobConnection::~JobConnection() { Send(JobMessage::CreateGoodbye(usage_)); }
 
 bool JobConnection::Send(JobMessage message) const {
   // A job in a user namespace cannot tell root from other users, so root sends as the job's user.
@@ -94,7 +94,12 @@ bool JobConnection::Send(JobMessage message) const {
 void JobConnection::ConfirmEnd() const {
   const std::scoped_lock lock(mutex_);
   has_ended_ = true;
-  if (pending_write_count_ == 0) Send(JobMessage::Create(JobMessageType::kGoodbye));
+  if (pending_write_count_ == 0) Send(JobMessage::CreateGoodbye(usage_));
+}
+
+void JobConnection::AddUsage(const JobUsage& usage) const {
+  const std::scoped_lock lock(mutex_);
+  usage_ += usage;
 }
 
 bool JobConnection::WaitForClose(int timeout_ms) const {
@@ -114,24 +119,31 @@ PendingJobWrite::~PendingJobWrite() {
   if (!status_.ok()) job_->Send(JobMessage::Create(JobMessageType::kFailure, status_.message()));
   const std::scoped_lock lock(job_->mutex_);
   if (--job_->pending_write_count_ == 0 && job_->has_ended_)
-    job_->Send(JobMessage::Create(JobMessageType::kGoodbye));
+    job_->Send(JobMessage::CreateGoodbye(job_->usage_));
 }
 
 JobTable::JobTable(std::string_view mount_point)
     : hello_(JobMessage::Create(JobMessageType::kHello, mount_point)),
-      is_proc_usable_(IsProcUsable()) {}
+      is_proc_usable_(IsProcUsable()),
+      usage_([this] { ::eventfd_write(wakeup_event_.get(), 1); }) {}
 
 Status JobTable::Start(int fuse_descriptor, MountIdentity identity) {
   fuse_descriptor_ = fuse_descriptor;
   identity_ = identity;
   epoll_ = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
-  stop_event_ = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
-  if (!WatchOnce(epoll_, stop_event_.get())) return MakeSystemError("epoll_ctl");
+  wakeup_event_ = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
+  // Each write to the event ends one wait.
+  epoll_event wakeup{.events = EPOLLIN | EPOLLET, .data = {.fd = wakeup_event_.get()}};
+  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_event_.get(), &wakeup) != 0)
+    return MakeSystemError("epoll_ctl");
   thread_ = std::jthread([this](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "sf-fuse-job");
-    const std::stop_callback wake_up(stop, [this] { ::eventfd_write(stop_event_.get(), 1); });
-    for (epoll_event event{}; !stop.stop_requested(); RemoveEndedJobs()) {
+    const std::stop_callback wake_up(stop, [this] { ::eventfd_write(wakeup_event_.get(), 1); });
+    while (!stop.stop_requested()) {
+      epoll_event event{};
       ::epoll_wait(epoll_.get(), &event, 1, -1);
+      IdentifyThreads();
+      if (event.data.fd != wakeup_event_.get()) RemoveEndedJobs();
     }
   });
   return {};
@@ -139,6 +151,7 @@ Status JobTable::Start(int fuse_descriptor, MountIdentity identity) {
 
 Result<JobSettings> JobTable::FindJobs(const fuse_ctx& caller, JobDependency dependency) {
   SF_ASSIGN_OR_RETURN(const std::vector<Ancestor> ancestors, ListVisibleAncestors(caller.pid));
+  usage_.SetAncestors(caller.pid, ancestors);
   if (!ancestors.empty() || HasCallerExited(caller))
     return ConnectToAncestors(ancestors, dependency);
   SF_ASSIGN_OR_RETURN(JobConnections jobs, ConnectToUserJobs(caller.uid, /*is_exclusive=*/false));
@@ -156,6 +169,8 @@ bool JobTable::IsThreadRecorded(pid_t thread_id) {
 }
 
 void JobTable::ForgetThreads() {
+  // The mutex is held while a job is being connected.
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) DistributeUsage();
   const std::scoped_lock lock(thread_mutex_);
   recent_thread_ids_.clear();
 }
@@ -191,6 +206,8 @@ void JobTable::ReportStop(const std::vector<Ancestor>& exempt_processes) {
 void JobTable::ReportEnd() {
   const Result<std::vector<Ancestor>> ancestors = ListVisibleAncestors(::getpid());
   ReportStop(ancestors.ok() && HasBeenUnmounted() ? *ancestors : std::vector<Ancestor>());
+  const std::scoped_lock lock(mutex_);
+  DistributeUsage();
 }
 
 // `umount -f` aborts the connection of a mount that is in use, but leaves it mounted.
@@ -211,10 +228,26 @@ void JobTable::RemoveClosedCandidates() {
   std::erase_if(candidate_jobs_, [](const auto& entry) { return entry.second.expired(); });
 }
 
+void JobTable::IdentifyThreads() {
+  for (const pid_t thread_id : usage_.ListUnidentifiedThreads()) {
+    const Result<std::vector<Ancestor>> ancestors = ListVisibleAncestors(thread_id);
+    usage_.SetAncestors(thread_id, ancestors.ok() ? *ancestors : std::vector<Ancestor>());
+  }
+}
+
+void JobTable::DistributeUsage() {
+  const std::map<pid_t, JobUsage> usage = usage_.TakeUsage();
+  for (const auto& [name, job] : known_jobs_) {
+    const auto entry = usage.find(job->credentials().pid);
+    if (entry != usage.end()) job->AddUsage(entry->second);
+  }
+}
+
 void JobTable::RemoveEndedJobs() {
   const auto answer_if_ended = [&](const ConnectionPtr& job) {
     // After an abort, calls fail without a request. The mount then stops, and reports that.
     if (!job->WaitForClose(0) || IsAborted(fuse_descriptor_)) return false;
+    DistributeUsage();
     job->ConfirmEnd();
     return true;
   };

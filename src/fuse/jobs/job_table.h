@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "fuse/jobs/usage_recorder.h"
 #include "mount_protocol/job.h"
 #include "mount_protocol/mount_table.h"
 #include "mount_protocol/process_tree.h"
@@ -24,6 +25,8 @@ class JobConnection {
   bool Send(JobMessage message) const;
   // Sends kGoodbye once the job has no PendingJobWrite.
   void ConfirmEnd() const;
+  // For kGoodbye.
+  void AddUsage(const JobUsage& usage) const;
   // Returns whether the job has closed the connection, after waiting up to `timeout_ms` for that.
   bool WaitForClose(int timeout_ms) const;
   int descriptor() const { return socket_.get(); }
@@ -38,6 +41,7 @@ class JobConnection {
   mutable std::mutex mutex_;
   mutable std::size_t pending_write_count_ = 0;
   mutable bool has_ended_ = false;
+  mutable JobUsage usage_;
 };
 
 // Delays the end of a job until a buffered write has ended, since no close may follow it. The job
@@ -94,8 +98,9 @@ class JobTable {
   // Returns true once for each thread between two calls of ForgetThreads. It does not block.
   bool RecordThread(pid_t thread_id);
   bool IsThreadRecorded(pid_t thread_id);
-  // Call it periodically, since thread ids are reused.
+  // Call it every second, since thread ids are reused. It also gives the jobs their usage.
   void ForgetThreads();
+  UsageRecorder& usage() { return usage_; }
   // Call it before the reply, so that the job cannot end first.
   Status ReportFailure(const JobFailure& failure);
   // Fails each job that is known to use the mount, once.
@@ -117,6 +122,9 @@ class JobTable {
   Status ReportToUserJobs(uid_t uid, const JobFailure& failure);
   Status SendHello(const JobConnection& job) const;
   void RemoveClosedCandidates();
+  void IdentifyThreads();
+  // The caller holds `mutex_`.
+  void DistributeUsage();
   void RemoveEndedJobs();
 
   const JobMessage hello_;
@@ -133,7 +141,8 @@ class JobTable {
   std::mutex thread_mutex_;
   std::set<pid_t> recent_thread_ids_;
   FileDescriptor epoll_;  // Invalid before Start.
-  FileDescriptor stop_event_;
+  FileDescriptor wakeup_event_;
+  UsageRecorder usage_;
   std::jthread thread_;
 };
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 
+#include "fuse/jobs/usage_recorder.h"
 #include "protocol/meta_load_messages.h"
 
 namespace stripeflow::mount {
@@ -15,6 +16,9 @@ namespace stripeflow::mount {
 // id, or else the command. Thread-safe.
 class LoadRecorder {
  public:
+  explicit LoadRecorder(UsageRecorder& usage) : usage_(usage) {}
+
+  // The bytes of `amount` are those of one call, and also count for the caller's `run`.
   void Record(const fuse_ctx& caller, const LoadAmount& amount);
   // Queues a thread without a job name, which may have exited by the next TakeLoads. Returns true
   // if IdentifyQueuedCallers has to be started.
@@ -27,18 +31,15 @@ class LoadRecorder {
 
  private:
   using Key = std::pair<uid_t, pid_t>;
-  struct Thread {
-    std::string job;
-    LoadAmount amount;
-  };
   // Threads of different partitions do not contend.
   struct Partition {
     std::mutex mutex;
-    std::map<Key, Thread> threads;
+    std::map<Key, JobLoad> threads;
   };
 
   Partition& GetPartition(pid_t thread_id) { return partitions_[thread_id % partitions_.size()]; }
 
+  UsageRecorder& usage_;
   std::array<Partition, 16> partitions_;
   std::mutex queue_mutex_;
   std::deque<Key> queue_;  // The first one is being identified.

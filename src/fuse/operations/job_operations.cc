@@ -33,6 +33,12 @@ bool IsMountPointQuery(const Request& request) {
   return call && call->file == kRootDirectoryId && std::string_view(call->name) == "stat";
 }
 
+UsageKind GetUsageKind(const Request& request) {
+  const std::string_view name = request.io_call() ? request.io_call()->name : "";
+  if (name == "write") return UsageKind::kWrite;
+  return name == "read" || name == "copy" ? UsageKind::kRead : UsageKind::kOther;
+}
+
 }  // namespace
 
 Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request) {
@@ -54,6 +60,18 @@ bool MayStartJob(Shard& shard, const Request& request) {
   JobTable& jobs = shard.mount().jobs();
   return IsMountPointQuery(request) ? !jobs.IsThreadRecorded(thread_id)
                                     : jobs.RecordThread(thread_id);
+}
+
+JobWait::JobWait(Shard& shard, const Request& request)
+    : shard_(shard),
+      thread_id_(request.io_call() ? request.caller().pid : 0),
+      kind_(GetUsageKind(request)),
+      start_time_(shard.loop().Now()) {
+  shard_.mount().jobs().usage().BeginWait(thread_id_, kind_);
+}
+
+JobWait::~JobWait() {
+  shard_.mount().jobs().usage().EndWait(thread_id_, kind_, shard_.loop().Now() - start_time_);
 }
 
 bool IsJobFailure(const Request& request, const Status& status) {

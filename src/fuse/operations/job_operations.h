@@ -10,6 +10,21 @@ Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request);
 // Whether `request` may be the first of its job, which must learn of the mount's death from now on.
 bool MayStartJob(Shard& shard, const Request& request);
 
+// Counts the time until its destruction as a wait of the caller of `request`.
+class JobWait {
+ public:
+  JobWait(Shard& shard, const Request& request);
+  JobWait(const JobWait&) = delete;
+  JobWait& operator=(const JobWait&) = delete;
+  ~JobWait();
+
+ private:
+  Shard& shard_;
+  const pid_t thread_id_;
+  const UsageKind kind_;
+  const TimePoint start_time_;
+};
+
 // Whether `status`, as the result of `request`, makes the caller's jobs fail.
 bool IsJobFailure(const Request& request, const Status& status);
 

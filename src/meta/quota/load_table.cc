@@ -1,5 +1,7 @@
 #include "meta/quota/load_table.h"
 
+#include <algorithm>
+
 namespace stripeflow::meta {
 namespace {
 
@@ -59,19 +61,62 @@ void LoadTable::AddMetrics(MetricList& list) const {
 
 LoadTable::Series& LoadTable::FindSeries(const JobLoad& load, TimePoint now) {
   const bool is_significant = load.amount.GetWeight() >= kMinNewSeriesLoad.GetWeight();
-  const std::size_t user_count = users_.size() - users_.count(kOtherUsers);
-  const bool has_series =
-      users_.contains(load.uid) || (is_significant && user_count < kMaxUserCount);
+  const auto has_user_series = [&] {
+    return users_.contains(load.uid) ||
+           (is_significant && users_.size() - users_.count(kOtherUsers) < kMaxUserCount);
+  };
+  const bool has_priority = is_significant && load.is_batch_job;
+  if (has_priority && !has_user_series()) RemoveUserWithoutBatchJob();
+  const bool has_series = has_user_series();
   User& user = users_[has_series ? load.uid : kOtherUsers];
   user.other_jobs.last_report_time = now;
   if (!has_series || load.job == kOtherJobs) return user.other_jobs;
   if (!user.jobs.contains(load.job)) {
+    if (has_priority && user.jobs.size() == kMaxJobCountPerUser) {
+      RemoveCommandSeries(&user);
+    } else if (has_priority && job_count_ == kMaxJobCount) {
+      RemoveCommandSeries(nullptr);
+    }
     if (!is_significant || job_count_ == kMaxJobCount || user.jobs.size() == kMaxJobCountPerUser) {
       return user.other_jobs;
     }
     ++job_count_;
   }
-  return user.jobs[load.job];
+  Series& series = user.jobs[load.job];
+  series.is_batch_job |= load.is_batch_job;
+  return series;
+}
+
+void LoadTable::RemoveCommandSeries(const User* owner) {
+  User* oldest_user = nullptr;
+  std::map<std::string, Series>::iterator oldest;
+  for (auto& [uid, user] : users_) {
+    if (owner != nullptr && owner != &user) continue;
+    for (auto job = user.jobs.begin(); job != user.jobs.end(); ++job) {
+      if (job->second.is_batch_job || (oldest_user != nullptr && oldest->second.last_report_time <=
+                                                                     job->second.last_report_time))
+        continue;
+      oldest_user = &user;
+      oldest = job;
+    }
+  }
+  if (oldest_user == nullptr) return;
+  oldest_user->jobs.erase(oldest);
+  --job_count_;
+}
+
+void LoadTable::RemoveUserWithoutBatchJob() {
+  const auto get_removal_order = [](const auto& entry) {
+    const auto& [uid, user] = entry;
+    const bool is_needed =
+        uid == kOtherUsers ||
+        std::ranges::any_of(user.jobs, [](const auto& job) { return job.second.is_batch_job; });
+    return is_needed ? TimePoint::max() : user.other_jobs.last_report_time;
+  };
+  const auto oldest = std::ranges::min_element(users_, {}, get_removal_order);
+  if (get_removal_order(*oldest) == TimePoint::max()) return;
+  job_count_ -= oldest->second.jobs.size();
+  users_.erase(oldest);
 }
 
 void LoadTable::RemoveExpired(TimePoint now) {

@@ -12,7 +12,8 @@ namespace stripeflow::meta {
 // The load that mounts have reported to this service, by user and job.
 class LoadTable {
  public:
-  // Users and jobs past these limits share the series kOtherUsers and kOtherJobs.
+  // Users and jobs past these limits share the series kOtherUsers and kOtherJobs. A batch job takes
+  // the series of a command instead.
   static constexpr std::size_t kMaxUserCount = 100;
   static constexpr std::size_t kMaxJobCount = 200;
   static constexpr std::size_t kMaxJobCountPerUser = 10;
@@ -25,6 +26,7 @@ class LoadTable {
   struct Series {
     LoadAmount total;
     TimePoint last_report_time;
+    bool is_batch_job = false;
   };
   struct User {
     Series other_jobs;
@@ -36,6 +38,10 @@ class LoadTable {
   };
 
   Series& FindSeries(const JobLoad& load, TimePoint now);
+  // Remove the series that has been idle longest, of those that no batch job needs. Without `owner`
+  // it may be any user's.
+  void RemoveCommandSeries(const User* owner);
+  void RemoveUserWithoutBatchJob();
   void RemoveExpired(TimePoint now);
 
   std::map<std::uint32_t, User> users_;

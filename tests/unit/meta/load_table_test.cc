@@ -62,5 +62,29 @@ TEST(LoadTableTest, TheNumberOfSeriesIsBoundedAndNoRequestIsLost) {
   EXPECT_EQ(SummarizeRequestMetric(table).series_count, 1);
 }
 
+TEST(LoadTableTest, ABatchJobTakesTheSeriesOfACommandAtEachLimit) {
+  LoadTable table;
+  const auto add_report = [&](std::uint32_t uid, const std::string& job, bool is_batch_job) {
+    ASSERT_TRUE(
+        table.AddReport({1, 1000, {{uid, job, {.request_count = 100}, is_batch_job}}}, TimePoint())
+            .ok());
+  };
+  for (std::uint32_t index = 0; index < 2000; ++index)
+    add_report(index / 20, fmt::format("command{}", index), false);
+  // User 0 has reached its own limit, user 50 that of all jobs, and user 500 that of all users.
+  for (const std::uint32_t uid : {0, 50, 500}) add_report(uid, fmt::format("batch{}", uid), true);
+  for (std::uint32_t index = 0; index < 20; ++index)
+    add_report(0, fmt::format("later{}", index), true);
+  MetricList list("healthy");
+  table.AddMetrics(list);
+  const std::string text = list.Serialize();
+  for (const char* job : {"batch0", "batch50", "batch500", "later8"}) {
+    EXPECT_THAT(text, testing::HasSubstr(fmt::format("job_name=\"{}\"", job)));
+  }
+  EXPECT_THAT(text, testing::Not(testing::HasSubstr("later9")));
+  EXPECT_LE(SummarizeRequestMetric(table).series_count,
+            LoadTable::kMaxJobCount + LoadTable::kMaxUserCount + 1);
+}
+
 }  // namespace
 }  // namespace stripeflow::meta
