@@ -25,7 +25,8 @@ constexpr IoInterface kRing = IoInterface::kIoUring;
 constexpr IoInterface kSynchronous = IoInterface::kSynchronous;
 constexpr off_t kFileOffset = -1;
 
-// The first mount cannot create a ring, so it assumes that the kernel advances no offset.
+// The first mount cannot create a ring, so it assumes that the kernel advances no offset. With
+// --async-io, none does.
 class GuardedMountFixture : public MountFixture {
  protected:
   virtual bool HasPtraceAccess() const { return true; }
@@ -36,6 +37,7 @@ class GuardedMountFixture : public MountFixture {
     MountFixture::SetUp();
   }
   Arguments GetMountLauncher() const override {
+    if (UsesAsyncIo() && HasPtraceAccess()) return {};
     const std::string launcher =
         std::filesystem::read_symlink("/proc/self/exe").replace_filename("without_ring_setup");
     if (HasPtraceAccess()) return {launcher};

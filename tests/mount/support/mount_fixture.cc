@@ -1,5 +1,6 @@
 #include "mount/support/mount_fixture.h"
 
+#include <linux/capability.h>
 #include <unistd.h>
 
 #include "base/text_file.h"
@@ -8,6 +9,12 @@ namespace stripeflow::test {
 
 bool IsMounted(const std::string& path) {
   return GetValue(ReadTextFile("/proc/self/mounts")).find(' ' + path + ' ') != std::string::npos;
+}
+
+bool SupportsAsyncIo() {
+  const std::string status = GetValue(ReadTextFile("/proc/self/status"));
+  const auto capabilities = std::stoull(status.substr(status.find("CapEff:") + 7), nullptr, 16);
+  return (capabilities >> CAP_SYS_PTRACE & 1) != 0 && ReadTextFile("/proc/self/stack").ok();
 }
 
 bool UsesAsyncIo() { return std::getenv("STRIPEFLOW_TEST_ASYNC_IO") != nullptr; }
@@ -52,6 +59,7 @@ void TestMount::Kill() {
 
 void MountFixture::SetUp() {
   if (::access("/dev/fuse", R_OK | W_OK) != 0) GTEST_SKIP() << "/dev/fuse is not accessible";
+  if (UsesAsyncIo() && !SupportsAsyncIo()) GTEST_SKIP() << "--async-io needs root";
   cluster_.emplace(GetClusterArguments());
   first_mount_.emplace(*cluster_, GetMountArguments(), GetMountLauncher());
   second_mount_.emplace(*cluster_, Arguments());

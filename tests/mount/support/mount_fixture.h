@@ -11,6 +11,8 @@
 
 namespace stripeflow::test {
 
+// Whether this process can mount with --async-io.
+bool SupportsAsyncIo();
 // Whether STRIPEFLOW_TEST_ASYNC_IO is set. Each mount without a launcher then gets --async-io.
 bool UsesAsyncIo();
 

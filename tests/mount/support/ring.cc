@@ -67,16 +67,23 @@ void Ring::Submit(const std::vector<io_uring_sqe>& entries) {
 
 void Ring::ClearSlots() { std::fill_n(slots_, parameters_.sq_entries, io_uring_sqe{}); }
 
-std::vector<long> Ring::WaitForResults() {
-  std::vector<long> results(pending_count_);
+io_uring_cqe Ring::WaitForCompletion() {
   const auto* const completions =
       reinterpret_cast<io_uring_cqe*>(queues_ + parameters_.cq_off.cqes);
   const std::atomic_ref head(GetField(parameters_.cq_off.head));
   const std::atomic_ref tail(GetField(parameters_.cq_off.tail));
-  for (; pending_count_ != 0; --pending_count_, ++head) {
-    while (head == tail)
-      ::syscall(SYS_io_uring_enter, descriptor_.get(), 0, 1, IORING_ENTER_GETEVENTS, nullptr, 0);
-    const io_uring_cqe& completion = completions[head % kCompletionCount];
+  while (head == tail)
+    ::syscall(SYS_io_uring_enter, descriptor_.get(), 0, 1, IORING_ENTER_GETEVENTS, nullptr, 0);
+  const io_uring_cqe completion = completions[head % kCompletionCount];
+  ++head;
+  --pending_count_;
+  return completion;
+}
+
+std::vector<long> Ring::WaitForResults() {
+  std::vector<long> results(pending_count_);
+  while (pending_count_ != 0) {
+    const io_uring_cqe completion = WaitForCompletion();
     results[completion.user_data] = completion.res;
   }
   return results;

@@ -29,6 +29,7 @@ class Ring {
   void Submit(const std::vector<io_uring_sqe>& entries);
   // Overwrites the submitted entries, as a program may.
   void ClearSlots();
+  io_uring_cqe WaitForCompletion();
   // Returns the results of the entries since the previous call, in the order of their submission.
   std::vector<long> WaitForResults();
   long RunEntry(const io_uring_sqe& entry);

@@ -1,0 +1,204 @@
+// libaio and io_uring on a mount with --async-io, whose requests outlive their system calls.
+#include <gmock/gmock.h>
+
+#include <future>
+#include <thread>
+
+#include "mount/support/asynchronous_io.h"
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+using std::string_view_literals::operator""sv;
+
+constexpr off_t kUnitSize = 64 * kKiB;
+constexpr int kFlags = O_RDWR | O_CREAT | O_DIRECT;
+
+class AsyncIoTest : public MountFixture, public ::testing::WithParamInterface<IoInterface> {
+ protected:
+  void SetUp() override {
+    if (!IsAvailable(GetParam())) GTEST_SKIP() << "io_uring is not available";
+    if (!SupportsAsyncIo()) GTEST_SKIP() << "--async-io needs root";
+    MountFixture::SetUp();
+  }
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "2", "--redundancy", "none"};
+  }
+  Arguments GetMountArguments() const override { return {"--async-io"}; }
+
+  // Returns a process that has submitted a write to the paused home of "file".
+  std::unique_ptr<ChildProcess> StartStalledWriter(const ProcessName& home, int write_flags = 0) {
+    const std::string marker = cluster().GetScratchPath("submitted");
+    auto writer = std::make_unique<ChildProcess>([&] {
+      const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+      CallQueue queue(GetParam());
+      const FileDescriptor log =
+          write_flags != 0 ? OpenFile(GetPath("file"), O_WRONLY | O_APPEND) : FileDescriptor();
+      cluster().Pause(home);
+      // An append blocks in its submission.
+      if (write_flags != 0) WriteWholeFile(marker, "");
+      queue.SubmitWrite(file, 0, "late"sv, write_flags);
+      if (write_flags == 0) WriteWholeFile(marker, "");
+      return static_cast<int>(queue.WaitForResult());
+    });
+    EXPECT_TRUE(WaitUntil([&] { return ::unlink(marker.c_str()) == 0; }));
+    EXPECT_EQ(writer->Wait(300ms), -1);
+    return writer;
+  }
+  void ExpectNoLateWrite() {
+    EXPECT_FALSE(WaitUntil([&] { return ReadWholeFile(GetSecondPath("file")) != "initial"; }, 1s));
+  }
+};
+
+TEST_P(AsyncIoTest, APausedServerDelaysOnlyItsOwnCalls) {
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  WriteAt(file, 0, std::string(3 * kUnitSize, '-'));
+  const ProcessName home = FindHome("file", 0);
+  CallQueue queue(GetParam());
+  std::string delayed_buffer(2, '\0');
+  std::string buffer(4, '\0');
+  cluster().Pause(home);
+  queue.SubmitWrite(file, 0, "a"sv);
+  queue.SubmitRead(file, 1, delayed_buffer);
+  queue.SubmitWrite(file, kUnitSize, "bcd"sv);
+  EXPECT_EQ(queue.WaitForResult(), 3);
+  queue.SubmitRead(file, kUnitSize, buffer);
+  EXPECT_EQ(queue.WaitForResult(), 4);
+  EXPECT_EQ(buffer, "bcd-");
+  cluster().Resume(home);
+  EXPECT_EQ(queue.WaitForResult() + queue.WaitForResult(), 3);
+  EXPECT_EQ(ReadAt(OpenFile(GetSecondPath("file")), 0, 3), "a" + delayed_buffer);
+}
+
+TEST_P(AsyncIoTest, AKilledProcessEndsWithoutItsWrite) {
+  WriteWholeFile(GetSecondPath("file"), "initial");
+  const ProcessName home = FindHome("file", 0);
+  for (const int write_flags : {0, RWF_APPEND}) {
+    const auto writer = StartStalledWriter(home, write_flags);
+    ::kill(writer->pid(), SIGKILL);
+    ASSERT_EQ(writer->Wait(), 128 + SIGKILL);
+    cluster().Resume(home);
+    ExpectNoLateWrite();
+  }
+}
+
+TEST_P(AsyncIoTest, ACallOutlivesItsThread) {
+  WriteWholeFile(GetSecondPath("file"), "initial");
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  const ProcessName home = FindHome("file", 0);
+  CallQueue queue(GetParam());
+  cluster().Pause(home);
+  std::thread([&] {
+    queue.SubmitWrite(file, 0, "text"sv);
+    queue.SubmitWrite(file, kUnitSize, "x"sv);
+    EXPECT_EQ(queue.WaitForResult(), 1);
+  }).join();
+  std::this_thread::sleep_for(300ms);
+  cluster().Resume(home);
+  EXPECT_EQ(queue.WaitForResult(), 4);
+  EXPECT_EQ(ReadAt(OpenFile(GetSecondPath("file")), 0, 7), "textial");
+}
+
+// The inode is inflated when the writes start, and has the file's size when they end.
+TEST_P(AsyncIoTest, AnAppendFollowsWritesThatHaveOutlivedTheInflation) {
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  const ProcessName home = FindHome("file", 0);
+  CallQueue queue(GetParam());
+  const std::string text = GenerateText(3 * kMiB, 1);
+  cluster().Pause(home);
+  queue.SubmitWrite(file, 0, text);
+  auto opening = std::async([&] { return OpenFile(GetPath("file"), O_WRONLY | O_APPEND); });
+  std::this_thread::sleep_for(100ms);
+  cluster().Resume(home);
+  const FileDescriptor log = opening.get();
+  ASSERT_EQ(queue.WaitForResult(), text.size());
+  ASSERT_EQ(WriteWith(GetParam(), file, 0, "end"sv, RWF_APPEND), 3);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text + "end");
+}
+
+TEST_P(AsyncIoTest, OverwritesSeeksAndTheAppendsOfTwoMountsKeepAllRecords) {
+  constexpr std::size_t kHeaderSize = 16;
+  constexpr int kRecordCount = 6;
+  WriteWholeFile(GetPath("file"), std::string(kHeaderSize, '-'));
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  const FileDescriptor log = OpenFile(GetPath("file"), kFlags | O_APPEND);
+  const FileDescriptor other_log = OpenFile(GetSecondPath("file"), O_WRONLY | O_APPEND);
+  const std::string record = GenerateText(3 * kMiB + 1, 1);
+  std::size_t other_count = 0;
+  {
+    const std::jthread overwriter([&](const std::stop_token& stop) {
+      CallQueue queue(GetParam());
+      do {
+        for (off_t offset = 1; offset < off_t{kHeaderSize}; ++offset)
+          queue.SubmitWrite(file, offset, "h"sv);
+        EXPECT_LT(::lseek(log.get(), 0, SEEK_END), off_t{kGiB});
+        for (std::size_t count = 1; count < kHeaderSize; ++count)
+          EXPECT_EQ(queue.WaitForResult(), 1);
+      } while (!stop.stop_requested());
+    });
+    const std::jthread other_appender([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); ++other_count) WriteAt(other_log, 0, "o");
+    });
+    for (int count = 0; count < kRecordCount; ++count)
+      ASSERT_EQ(WriteWith(GetParam(), log, 0, record), record.size());
+  }
+  std::string text = ReadWholeFile(GetSecondPath("file"));
+  for (int count = 0; count < kRecordCount; ++count) {
+    const std::size_t offset = text.find(record);
+    ASSERT_NE(offset, std::string::npos) << "count=" << count;
+    text.erase(offset, record.size());
+  }
+  EXPECT_EQ(text, "-" + std::string(kHeaderSize - 1, 'h') + std::string(other_count, 'o'));
+}
+
+INSTANTIATE_TEST_SUITE_P(Interfaces, AsyncIoTest,
+                         ::testing::Values(IoInterface::kLibaio, IoInterface::kIoUring));
+
+using AsyncRingTest = AsyncIoTest;
+
+// The mount resumes with the server's answer and the end of the process at the same time.
+TEST_P(AsyncRingTest, AWriteGetsNoVersionAfterItsProcessWasReaped) {
+  WriteWholeFile(GetSecondPath("file"), "initial");
+  const ProcessName home = FindHome("file", 0);
+  const auto writer = StartStalledWriter(home);
+  first_mount().Pause();
+  ::kill(writer->pid(), SIGKILL);
+  std::this_thread::sleep_for(100ms);
+  cluster().Resume(home);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "initial");
+  first_mount().Resume();
+  ASSERT_EQ(writer->Wait(), 128 + SIGKILL);
+  ExpectNoLateWrite();
+}
+
+TEST_P(AsyncRingTest, CallsAtTheFileOffsetFail) {
+  WriteWholeFile(GetPath("file"), "initial");
+  std::string buffer(4, '\0');
+  for (const int flags : {O_RDWR, kFlags}) {
+    const FileDescriptor file = OpenFile(GetPath("file"), flags);
+    EXPECT_EQ(ReadWith(GetParam(), file, 0, buffer), 4);
+    EXPECT_EQ(WriteWith(GetParam(), file, /*offset=*/-1, "text"sv), -EIO);
+    EXPECT_EQ(ReadWith(GetParam(), file, /*offset=*/-1, buffer), -EIO);
+  }
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "initial");
+}
+
+TEST_P(AsyncRingTest, AWriteSurvivesTheReuseOfItsSlotAndTheCloseOfItsDescriptor) {
+  Ring ring(1);
+  const std::string text = GenerateText(32, 1);
+  for (off_t offset = 0; offset < std::ssize(text); ++offset) {
+    const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+    ASSERT_EQ(::lseek(file.get(), offset, SEEK_SET), offset);
+    ring.Submit({MakeRingEntry(IORING_OP_WRITE, file.get(), offset, {&text[offset], 1})});
+    ring.ClearSlots();
+  }
+  EXPECT_THAT(ring.WaitForResults(), ::testing::Each(1));
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), text);
+}
+
+INSTANTIATE_TEST_SUITE_P(Interfaces, AsyncRingTest, ::testing::Values(IoInterface::kIoUring));
+
+}  // namespace
+}  // namespace stripeflow::test
