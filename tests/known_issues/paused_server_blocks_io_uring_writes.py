@@ -1,5 +1,5 @@
-"""Trigger: one server is paused, with failover off. A ring has two O_DIRECT writes to one file, of
-which only the first needs that server.
+"""Trigger: one server is paused, with failover off. On a mount without async I/O, a ring has two
+O_DIRECT writes to one file, of which only the first needs that server.
 
 Effect: the second write waits too, because io_uring_enter blocks in the submission of the first.
 
@@ -31,7 +31,8 @@ def list_completions(ring):
 
 def main():
     with Cluster("--servers", 4, "--failover", "off") as cluster:
-        descriptor = os.open(cluster.mount("first") + "/file", os.O_RDWR | os.O_CREAT | os.O_DIRECT)
+        path = cluster.mount("first", "--no-async-io") + "/file"
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT)
         os.write(descriptor, bytes(4 * UNIT))
         server = f"server-{cluster.get_layout('/file')[0]}"
         ring, buffer = IoUring(), C.create_string_buffer(4096)

@@ -20,6 +20,17 @@ add_test(NAME WithoutBackingFiles.Mappings
 set_tests_properties(WithoutBackingFiles.Mappings PROPERTIES LABELS mount TIMEOUT 900
                                                              SKIP_RETURN_CODE 77)
 
+# The tests that libaio and io_uring affect most also run on mounts with --async-io.
+function(add_async_io_test name filter)
+  add_test(NAME WithAsyncIo.${name} COMMAND mount_test --gtest_filter=${filter})
+  set_tests_properties(WithAsyncIo.${name} PROPERTIES LABELS mount TIMEOUT 900 ENVIRONMENT
+                                                      STRIPEFLOW_TEST_ASYNC_IO=1)
+endfunction()
+add_async_io_test(Appends */AppendTest.*/Libaio:*/AppendTest.*/IoUring)
+add_async_io_test(LargeAppends *LargeAppendTest.*:AppendOrderTest.AWriteIs*)
+add_async_io_test(Rings GuardedRingTest.*:*/DirectRingTest.*/2)
+add_async_io_test(Reads */ReadIntoMappingTest.*/1:KernelCacheTest.Reads*)
+
 # ThreadSanitizer assumes one descriptor table for each process, and allows no thread after a fork.
 if(STRIPEFLOW_SANITIZE MATCHES thread)
   return()

@@ -158,6 +158,7 @@ class LargeAppendTest : public AppendOrderTest, public ::testing::WithParamInter
   }
   bool AppendDuringExtension(IoInterface interface, const FileDescriptor& log, int flags) {
     const off_t offset = interface == IoInterface::kSynchronous ? -1 : 0;
+    AddDirectFlagIfNeeded(interface, log);
     return AppendDuringExtension([&](const std::string& record) {
       return WriteWith(interface, log, offset, record, flags);
     });
@@ -304,6 +305,12 @@ TEST_P(LargeAppendTest, EndsWhereItsMountHasLostTheLock) {
   EXPECT_EQ(::write(other.get(), "b", 1), 1);
   first_mount().Resume();
   const ssize_t size = append.get();
+  if (size == -ESTALE && UsesAsyncIo() && GetParam() != IoInterface::kSynchronous) {
+    // A concurrent call has no short count. None of its later requests may have been stored.
+    const std::string text = ReadAt(other, 0, 2 * record.size());
+    EXPECT_EQ(text.find_first_not_of('a'), text.size() - 1);
+    return;
+  }
   ASSERT_GT(size, 0);
   EXPECT_EQ(ReadAt(other, 0, size).find_first_not_of('a'), std::string::npos);
 }

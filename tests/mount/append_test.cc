@@ -44,6 +44,7 @@ class AppendTest : public MountFixture,
   static bool HasPtraceAccess() { return std::get<1>(GetParam()); }
   static long Write(const FileDescriptor& file, off_t offset, std::string_view text,
                     int flags = 0) {
+    AddDirectFlagIfNeeded(GetInterface(), file);
     return WriteWith(GetInterface(), file, offset, text, flags);
   }
   // The mount restarts only system calls that it can read. libaio never moves the file offset.
@@ -221,7 +222,11 @@ TEST_P(AppendTest, AnAppendThatReachesTheQuotaKeepsTheDataOfAnotherMount) {
   const std::string text = GenerateText(4 * kMiB, 1);
   const long result = Write(file, 0, text);
   EXPECT_LT(result, std::ssize(text));
-  EXPECT_TRUE(ReadFile() == "text" + text.substr(0, std::max(result, 0L)));
+  // A concurrent call has no short count: it fails, and may have stored its start.
+  const std::string stored = ReadFile();
+  const bool may_hide_count = UsesAsyncIo() && GetInterface() != IoInterface::kSynchronous;
+  const std::size_t size = may_hide_count && result < 0 ? stored.size() - 4 : std::max(result, 0L);
+  EXPECT_TRUE(stored == "text" + text.substr(0, size));
 }
 
 TEST_P(AppendTest, AnAppendFollowsTheTruncatesOfAnotherMount) {

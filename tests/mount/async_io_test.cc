@@ -23,10 +23,8 @@ class AsyncIoTest : public MountFixture, public ::testing::WithParamInterface<Io
     if (!SupportsAsyncIo()) GTEST_SKIP() << "--async-io needs root";
     MountFixture::SetUp();
   }
-  Arguments GetClusterArguments() const override {
-    return {"--servers", "2", "--redundancy", "none"};
-  }
-  Arguments GetMountArguments() const override { return {"--async-io"}; }
+  Arguments GetClusterArguments() const override { return {"--servers", "4", "--failover", "off"}; }
+  Arguments GetMountArguments() const override { return {"--async-io", "--timeout", "1min"}; }
 
   // Returns a process that has submitted a write to the paused home of "file".
   std::unique_ptr<ChildProcess> StartStalledWriter(const ProcessName& home, int write_flags = 0) {

@@ -62,9 +62,11 @@ class DirectRingTest : public GuardedMountFixture,
     return entry;
   }
   static bool IsDirect() { return (std::get<0>(GetParam()) & O_DIRECT) != 0; }
-  // The mount refuses a worker's read without O_DIRECT at the file offset.
+  // The mount refuses a read without O_DIRECT at the file offset if it cannot find its entry.
   void PrepareExplicitReads() const {
-    if (!IsDirect() && std::get<1>(GetParam()) == IOSQE_ASYNC) ::lseek(file_.get(), 1, SEEK_SET);
+    const auto [file_flags, entry_flags] = GetParam();
+    if (!IsDirect() && (entry_flags == IOSQE_ASYNC || (UsesAsyncIo() && file_flags == O_NONBLOCK)))
+      ::lseek(file_.get(), 1, SEEK_SET);
   }
   io_uring_sqe MakeRegisteredWrite(off_t offset, std::string_view text) const {
     io_uring_sqe entry = MakeEntry(IORING_OP_WRITE, offset, text);

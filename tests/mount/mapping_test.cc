@@ -879,6 +879,9 @@ class ReadIntoMappingTest : public MappedFileTest, public testing::WithParamInte
     MappedFileTest::SetUp();
   }
 
+  // The mount cannot find the destination of a concurrent call.
+  static bool IsConcurrent() { return UsesAsyncIo() && GetParam() != IoInterface::kSynchronous; }
+
   // Reads 'x' over a mapped '-' while the mount drops that page. Returns the mapped byte, or the
   // negated errno of the read.
   long ReadDuringPageDrop(const std::string& source_path) {
@@ -900,19 +903,21 @@ class ReadIntoMappingTest : public MappedFileTest, public testing::WithParamInte
 };
 
 TEST_P(ReadIntoMappingTest, SurvivesTheLossOfItsPages) {
-  EXPECT_EQ(ReadDuringPageDrop(GetPath("source")), 'x');
+  EXPECT_EQ(ReadDuringPageDrop(GetPath("source")), IsConcurrent() ? -EIO : 'x');
 }
 
 TEST_P(ReadIntoMappingTest, AReadFromAnotherMountSurvivesTheLossOfItsPagesOrFails) {
   const bool is_repaired =
       GetParam() == IoInterface::kSynchronous || GetParam() == IoInterface::kLibaio;
-  EXPECT_EQ(ReadDuringPageDrop(GetSecondPath("source")), is_repaired ? 'x' : -EIO);
+  EXPECT_EQ(ReadDuringPageDrop(GetSecondPath("source")),
+            is_repaired && !IsConcurrent() ? 'x' : -EIO);
 }
 
 TEST_P(ReadIntoMappingTest, SurvivesAnotherMountsWritesToItsPage) {
   constexpr std::size_t kSize = 1000;
   const std::string text = GenerateText(2 * kSize, 1);
   const FileDescriptor source = OpenFile(GetPath("source"));
+  AddDirectFlagIfNeeded(GetParam(), source);
   WriteAt(source, 0, text);
   WriteAt(other_, kSize, "x");
   SharedMapping mapping(file_, kSize, kReadWrite);
@@ -927,6 +932,7 @@ TEST_P(ReadIntoMappingTest, SurvivesAnotherMountsWritesToItsPage) {
 TEST_P(ReadIntoMappingTest, AReadIntoOtherMemoryIsWhole) {
   const std::string text = GenerateText(3 * kMiB, 1);
   const FileDescriptor source = OpenFile(GetPath("source"));
+  AddDirectFlagIfNeeded(GetParam(), source);
   WriteAt(source, 0, text);
   WriteAt(other_, 0, "x");
   const SharedMapping mapping(file_, 1, kReadWrite);

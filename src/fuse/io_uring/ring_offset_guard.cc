@@ -60,14 +60,16 @@ void RingOffsetGuard::RecordSnapshot(std::uint64_t request_id, pid_t thread_id, 
   if (snapshots_.size() > kMaxSnapshotCount) snapshots_.erase(snapshots_.begin());
 }
 
-std::shared_ptr<const RingSnapshot> RingOffsetGuard::FindSnapshot(const TransferRequest& request) {
+RingOffsetGuard::SavedSnapshot RingOffsetGuard::FindSnapshot(const TransferRequest& request) {
   const std::scoped_lock lock(mutex_);
   const auto saved = std::find_if(std::reverse_iterator(snapshots_.lower_bound(request.id)),
                                   snapshots_.rend(), [&](const auto& entry) {
                                     return entry.second.thread_id == request.thread_id &&
                                            entry.second.is_write == request.is_write;
                                   });
-  return saved != snapshots_.rend() ? saved->second.snapshot : nullptr;
+  if (saved == snapshots_.rend()) return {};
+  saved->second.first_request_id = std::min(saved->second.first_request_id, request.id);
+  return saved->second;
 }
 
 bool RingOffsetGuard::HasRingPoll() {
@@ -81,7 +83,9 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
   const bool polls_first = shard.mount().rings().PollsBeforeAttempts(request.flags);
   // The kernel continues no asynchronous call, and the thread's polls and requests are not in turn.
   request.may_be_asynchronous = shard.mount().async_io() != nullptr;
-  RingCallTracker::RequestContext context{.follows_attempt_poll = true};
+  const SavedSnapshot saved = polls_first ? FindSnapshot(request) : SavedSnapshot();
+  RingCallTracker::RequestContext context{.follows_attempt_poll =
+                                              saved.first_request_id >= request.id};
   if (!request.may_be_asynchronous) {
     const std::scoped_lock lock(mutex_);
     context =
@@ -96,8 +100,7 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
   const bool is_worker = MayBeRingWorker(thread_id);
   const bool may_start_attempt = context.follows_attempt_poll || !polls_first;
   if (is_worker || thread_id == 0 || (may_start_attempt && MayBeNonblocking(request))) {
-    const auto snapshot = polls_first ? FindSnapshot(request) : nullptr;
-    const OffsetSource source = co_await InspectCaller(shard, request, snapshot);
+    const OffsetSource source = co_await InspectCaller(shard, request, saved.snapshot);
     if (source == OffsetSource::kRingFileOffset) {
       co_return MakeError(
           EIO, "on this kernel, io_uring needs an explicit offset instead of -1 for file={}",

@@ -54,10 +54,12 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
     pid_t thread_id = 0;
     bool is_write = false;
     std::shared_ptr<const RingSnapshot> snapshot;
+    std::uint64_t first_request_id = UINT64_MAX;  // Of those that have followed its poll.
   };
 
   RingCallTracker& GetTracker(bool is_write) { return trackers_[is_write ? 1 : 0]; }
-  std::shared_ptr<const RingSnapshot> FindSnapshot(const TransferRequest& request);
+  // Returns that of the poll before `request`, or an empty one.
+  SavedSnapshot FindSnapshot(const TransferRequest& request);
   Status AdmitUnknownRequest(const TransferRequest& request, bool is_worker);
 
   std::mutex mutex_;

@@ -222,10 +222,6 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
     RingOffsetGuard::FinishTransfer(read.ring_transfer, data.size());
     request.ReplyBytes(data);
   };
-  const auto reply = [&] {
-    AcknowledgePageDrops(thread_id);
-    send_data();
-  };
   // This mount does not see when another one drops pages.
   const MappingRegistry& registry = shard.mount().mapping_registry();
   // All threads outside the mount's PID namespace share their acknowledgements.
@@ -239,6 +235,12 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   };
   const SharedMappings mappings =
       co_await RunOnExecutor(shard.loop(), shard.executor(), list_mappings);
+  const auto reply = [&] {
+    // With AsyncIo, another read of the thread may have pinned its pages before the drop.
+    if (shard.mount().async_io() == nullptr || mappings.address_ranges.empty())
+      AcknowledgePageDrops(thread_id);
+    send_data();
+  };
   if (!mappings.is_known) {
     if (!has_page_loss() && ReplyUnlessPagesDropped(thread_id, send_data)) co_return Status();
     SF_CO_RETURN_IF_ERROR(AcceptUncheckedRead(thread_id, has_page_loss()));

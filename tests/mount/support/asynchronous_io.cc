@@ -1,10 +1,13 @@
 #include "mount/support/asynchronous_io.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
+
+#include "mount/support/mount_fixture.h"
 
 #include <gtest/gtest.h>
 
@@ -82,6 +85,11 @@ long CallQueue::WaitForResult() {
 
 bool IsAvailable(IoInterface interface) {
   return interface < IoInterface::kIoUring || Ring().is_valid();
+}
+
+void AddDirectFlagIfNeeded(IoInterface interface, const FileDescriptor& file) {
+  if (UsesAsyncIo() && interface >= IoInterface::kIoUring)
+    ::fcntl(file.get(), F_SETFL, ::fcntl(file.get(), F_GETFL) | O_DIRECT);
 }
 
 long ReadWith(IoInterface interface, const FileDescriptor& file, off_t offset,

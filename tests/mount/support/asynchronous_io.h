@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 
 #include "base/file_descriptor.h"
 #include "mount/support/ring.h"
@@ -21,6 +22,9 @@ long ReadWith(IoInterface interface, const FileDescriptor& file, off_t offset,
               std::span<char> buffer);
 long WriteWith(IoInterface interface, const FileDescriptor& file, off_t offset,
                std::span<const char> buffer, int flags = 0);
+
+// Sets O_DIRECT if `interface` may need it because of UsesAsyncIo.
+void AddDirectFlagIfNeeded(IoInterface interface, const FileDescriptor& file);
 
 // Keeps up to 64 calls of libaio or io_uring in progress.
 class CallQueue {
