@@ -25,7 +25,7 @@ class ReclaimCommand final : public MonitorCommand {
   Status RunOnCluster(ClusterMonitor& monitor) override {
     if (selects_silent_mounts_) return ReclaimOrphans(monitor);
     nlohmann::json report = nlohmann::json::object();
-    const Status status = ReclaimFiles(monitor, report);
+    Status status = ReclaimFiles(monitor, report);
     if (is_json() && !report.empty()) PrintJson(report);
     return status;
   }
