@@ -44,3 +44,17 @@ The other threads gained 21%, so about 0.15 s/GB is the buffer's own gain.
 
 A read still seeks in the memtable and in each table for each unit, which is 6% of the host's samples. A snapshot now remembers its last point lookup, because
 the queries of one job on a shared file all begin with that file's entry, which was 2%.
+
+## Small jobs on the event loop
+
+A job costs two wake-ups, and its thread starts on cold caches. With many servers most jobs had a few queries, so up to 16 now run on the loop, on a snapshot that
+reads only RocksDB's memtable and block cache, and at most 128 entries. A query that needs more runs again on a thread. A busy loop gathers more than 16, and so keeps its threads.
+
+RocksDB's `Get` reports a table that is not open as a match with an empty value when it may not read. No value of the index is empty, so that counts as a miss.
+
+16 servers, 200 ranks, 1 MiB reads; both versions at the same time, median of four runs:
+
+| | Servers, s/GB | Of that, index threads | Context switches for each unit |
+|---|--:|--:|--:|
+| Every query in a job | 2.13 | 0.54 | 1.98 |
+| Up to 16 on the loop | 1.89 | 0.07 | 1.42 |

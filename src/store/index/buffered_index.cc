@@ -95,8 +95,12 @@ class BufferedIndex final : public Index {
   // The lock keeps the snapshot of `base_` from having a batch that is newer than the runs.
   std::unique_ptr<IndexSnapshot> TakeSnapshot() override {
     const std::lock_guard lock(runs_mutex_);
-    if (runs_->empty()) return base_->TakeSnapshot();
-    return std::make_unique<BufferedSnapshot>(base_->TakeSnapshot(), runs_);
+    return AddRuns(base_->TakeSnapshot());
+  }
+
+  std::unique_ptr<IndexSnapshot> TakeNonBlockingSnapshot() override {
+    const std::unique_lock lock(runs_mutex_, std::try_to_lock);
+    return lock ? AddRuns(base_->TakeNonBlockingSnapshot()) : nullptr;
   }
 
   Status Write(const IndexBatch& batch) override {
@@ -129,6 +133,11 @@ class BufferedIndex final : public Index {
   Status CompactDeletedEntries() override { return base_->CompactDeletedEntries(); }
 
  private:
+  std::unique_ptr<IndexSnapshot> AddRuns(std::unique_ptr<IndexSnapshot> snapshot) const {
+    if (!snapshot || runs_->empty()) return snapshot;
+    return std::make_unique<BufferedSnapshot>(std::move(snapshot), runs_);
+  }
+
   void PublishRuns(RunList runs) {
     auto list = std::make_shared<const RunList>(std::move(runs));
     const std::lock_guard lock(runs_mutex_);

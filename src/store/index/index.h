@@ -14,7 +14,8 @@ namespace stripeflow {
 // New values by key. Nullopt deletes the key.
 using IndexBatch = std::map<std::string, std::optional<std::string>, std::less<>>;
 
-// A consistent view of an Index. It is created, used and destroyed within one Executor job.
+// A consistent view of an Index. It is created, used and destroyed within one Executor job or
+// callback of the loop.
 class IndexSnapshot {
  public:
   // Returns false to end the scan. It may read from the same snapshot.
@@ -34,6 +35,9 @@ class Index {
   virtual ~Index() = default;
 
   virtual std::unique_ptr<IndexSnapshot> TakeSnapshot() = 0;
+  // For the event loop. A call of the snapshot fails with EWOULDBLOCK if it needs the disk, or once
+  // the calls have read more than a few entries. Null if there is no such snapshot now.
+  virtual std::unique_ptr<IndexSnapshot> TakeNonBlockingSnapshot() { return nullptr; }
   // Atomic. A crash keeps a prefix of the batches, which includes all those before the last Flush.
   virtual Status Write(const IndexBatch& batch) = 0;
   virtual Status Flush() = 0;

@@ -5,6 +5,8 @@ namespace {
 
 // Bounds how long a query waits for the others of its job.
 constexpr std::size_t kMaxQueriesPerJob = 64;
+// More queries at once mean that the loop is busy, and make the wake-ups cheap for each.
+constexpr std::size_t kMaxQueriesOnLoop = 16;
 
 }  // namespace
 
@@ -21,7 +23,19 @@ void QueryRunner::Enqueue(std::unique_ptr<PendingQuery> query) {
   queue_.push_back(std::move(query));
 }
 
+void QueryRunner::RunCachedQueries() {
+  if (queue_.empty() || queue_.size() > kMaxQueriesOnLoop) return;
+  const std::unique_ptr<IndexSnapshot> snapshot = index_.TakeNonBlockingSnapshot();
+  for (; snapshot && !queue_.empty(); queue_.pop_front()) {
+    PendingQuery& query = *queue_.front();
+    query.Execute(*snapshot);
+    if (!query.GetStatus().ok()) return;
+    query.Deliver();
+  }
+}
+
 void QueryRunner::StartJobs() {
+  RunCachedQueries();
   for (; idle_job_count_ > 0 && !queue_.empty(); --idle_job_count_) {
     const auto job = std::make_shared<std::vector<std::unique_ptr<PendingQuery>>>();
     for (; !queue_.empty() && job->size() < kMaxQueriesPerJob; queue_.pop_front()) {

@@ -11,14 +11,15 @@
 namespace stripeflow {
 
 // Runs index queries off the loop. Queries that arrive together share one job and one snapshot,
-// which is taken after they arrived.
+// which is taken after they arrived. A few queries that need only cached entries run on the loop,
+// because they take less time than the two wake-ups of a job.
 class QueryRunner {
  public:
   // `on_failure` receives the error of any query, before its waiter does.
   QueryRunner(EventLoop& loop, Executor& executor, Index& index, std::size_t max_job_count,
               Function<void(const Status&)> on_failure);
 
-  // `query` maps an IndexSnapshot to a Result, and must own its arguments.
+  // `query` maps an IndexSnapshot to a Result, and must own its arguments. It may be called twice.
   template <typename Query, typename T = std::invoke_result_t<Query&, IndexSnapshot&>>
   Task<T> Run(Query query) {
     const Promise<T> done(loop_);
@@ -47,6 +48,7 @@ class QueryRunner {
   };
 
   void Enqueue(std::unique_ptr<PendingQuery> query);
+  void RunCachedQueries();
   void StartJobs();
 
   EventLoop& loop_;

@@ -21,6 +21,11 @@
 namespace stripeflow {
 namespace {
 
+// The lookups, seeks and entries of a non-blocking snapshot: a fraction of a millisecond.
+constexpr std::size_t kMaxNonBlockingStepCount = 128;
+
+Status MakeWouldBlockError() { return {EWOULDBLOCK, "index: the query needs a thread"}; }
+
 // Converts the errors of one database. Opening it does not read its data blocks, so damage that is
 // found later is recorded in a marker file for the next start.
 class ErrorConverter {
@@ -30,6 +35,7 @@ class ErrorConverter {
 
   Status Convert(const rocksdb::Status& status) const {
     if (status.ok()) return {};
+    if (status.IsIncomplete()) return MakeWouldBlockError();
     // RocksDB keeps most system errors only as text.
     const auto has_code = [text = status.ToString()](int code) {
       return text.ends_with(std::generic_category().message(code));
@@ -71,28 +77,39 @@ class ErrorLogger final : public rocksdb::Logger {
 
 class RocksDbSnapshot final : public IndexSnapshot {
  public:
-  RocksDbSnapshot(rocksdb::DB& database, const ErrorConverter& errors)
-      : database_(database), errors_(errors) {
+  RocksDbSnapshot(rocksdb::DB& database, const ErrorConverter& errors, bool may_block)
+      : database_(database),
+        errors_(errors),
+        remaining_step_count_(may_block ? SIZE_MAX : kMaxNonBlockingStepCount) {
     options_.snapshot = database_.GetSnapshot();
+    if (may_block) return;
+    options_.read_tier = rocksdb::kBlockCacheTier;
+    options_.max_skippable_internal_keys = kMaxNonBlockingStepCount;
   }
   ~RocksDbSnapshot() override { database_.ReleaseSnapshot(options_.snapshot); }
 
   Result<std::optional<std::string>> Get(std::string_view key) override {
     if (last_found_ && last_found_->first == key) return std::optional(last_found_->second);
+    SF_RETURN_IF_ERROR(CountStep());
     std::string value;
     const rocksdb::Status status = database_.Get(options_, key, &value);
     if (status.IsNotFound()) return std::optional<std::string>();
     SF_RETURN_IF_ERROR(errors_.Convert(status));
+    // RocksDB reports a table that is not open as a match without a value.
+    if (value.empty() && options_.read_tier == rocksdb::kBlockCacheTier)
+      return MakeWouldBlockError();
     last_found_.emplace(key, value);
     return std::optional(std::move(value));
   }
 
   Status Scan(std::string_view begin, std::string_view end, const Visitor& visitor) override {
+    SF_RETURN_IF_ERROR(CountStep());
     // A scan within `visitor` finds no idle cursor and creates its own.
     std::unique_ptr<Cursor> cursor = idle_cursor_ ? std::move(idle_cursor_) : CreateCursor();
     cursor->upper_bound = end;
     rocksdb::Iterator& iterator = *cursor->iterator;
     for (iterator.Seek(begin); iterator.Valid(); iterator.Next()) {
+      SF_RETURN_IF_ERROR(CountStep());
       if (!visitor(iterator.key().ToStringView(), iterator.value().ToStringView())) break;
     }
     idle_cursor_ = std::move(cursor);
@@ -107,6 +124,12 @@ class RocksDbSnapshot final : public IndexSnapshot {
     std::unique_ptr<rocksdb::Iterator> iterator;
   };
 
+  Status CountStep() {
+    if (remaining_step_count_ == 0) return MakeWouldBlockError();
+    --remaining_step_count_;
+    return {};
+  }
+
   std::unique_ptr<Cursor> CreateCursor() {
     auto cursor = std::make_unique<Cursor>();
     rocksdb::ReadOptions options = options_;
@@ -118,6 +141,7 @@ class RocksDbSnapshot final : public IndexSnapshot {
   rocksdb::DB& database_;
   const ErrorConverter& errors_;
   rocksdb::ReadOptions options_;
+  std::size_t remaining_step_count_;
   // The queries of one job often start with the entry of the same file.
   std::optional<std::pair<std::string, std::string>> last_found_;
   // Creating an iterator costs as much as a short scan.
@@ -130,7 +154,10 @@ class RocksDbIndex final : public Index {
       : database_(database), cache_(std::move(cache)), errors_(std::move(errors)) {}
 
   std::unique_ptr<IndexSnapshot> TakeSnapshot() override {
-    return std::make_unique<RocksDbSnapshot>(*database_, errors_);
+    return std::make_unique<RocksDbSnapshot>(*database_, errors_, /*may_block=*/true);
+  }
+  std::unique_ptr<IndexSnapshot> TakeNonBlockingSnapshot() override {
+    return std::make_unique<RocksDbSnapshot>(*database_, errors_, /*may_block=*/false);
   }
 
   Status Write(const IndexBatch& batch) override {
@@ -252,6 +279,9 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
   options.max_file_opening_threads = 1;
   // Each flush writes a new manifest from memory, so damage to the old one does not last.
   options.max_manifest_file_size = 1;
+  // The last reader of an obsolete table, which may be the event loop, leaves its deletion to a
+  // thread.
+  options.avoid_unnecessary_blocking_io = true;
   // The defaults preallocate space for a write-ahead log that stays empty, and start a timer job.
   options.allow_fallocate = false;
   options.stats_dump_period_sec = 0;

@@ -1,5 +1,6 @@
 #include "store/index/buffered_index.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -81,10 +82,65 @@ TEST_F(BufferedIndexTest, PassesOnNewKeysAtItsSizeButNoRewrittenKey) {
   }
 }
 
-using ConcurrentBufferedIndexTest = DataDirectoryTest;
+using BufferedRocksDbTest = DataDirectoryTest;
+
+// The tables overlap, and have more blocks than the cache holds.
+TEST_F(BufferedRocksDbTest, NonBlockingSnapshotAnswersCorrectlyOrNotAtAll) {
+  constexpr int kKeyCount = 20'000;
+  const auto open = [&] {
+    return CreateBufferedIndex(test::GetValue(
+        OpenRocksDbIndex(parent_.GetPath("index"), 256 * kKiB, IndexMode::kReadWrite)));
+  };
+  simulator::Random random(1);
+  const auto generate_key = [&] { return fmt::format("{:05}", random.GenerateBelow(kKeyCount)); };
+  std::unique_ptr<Index> index = open();
+  for (int round = 0; round < 6; ++round) {
+    IndexBatch batch;
+    for (int count = 0; count < kKeyCount >> round; ++count) {
+      std::optional<std::string>& value = batch[generate_key()];
+      if (random.Draw(0.8)) value = fmt::format("{:50}", round);
+    }
+    ASSERT_OK(index->Write(batch));
+    ASSERT_OK(index->Flush());
+  }
+  index.reset();
+  index = open();
+  std::map<int, int> counts_by_code;
+  for (int step = 0; step < 4000; ++step) {
+    const std::string key = generate_key();
+    const std::string end = fmt::format("{:05}", std::stoi(key) + 10);
+    const auto value = index->TakeNonBlockingSnapshot()->Get(key);
+    Entries entries;
+    const Status scan =
+        index->TakeNonBlockingSnapshot()->Scan(key, end, [&](auto found, auto text) {
+          entries.emplace_back(found, text);
+          return true;
+        });
+    const auto expected_value = *index->TakeSnapshot()->Get(key);
+    const Entries expected_entries = ListEntries(*index->TakeSnapshot(), key, end);
+    ASSERT_TRUE(!value.ok() || *value == expected_value) << "key=" << key;
+    ASSERT_TRUE(!scan.ok() || entries == expected_entries) << "key=" << key;
+    ++counts_by_code[value.status().code()];
+    ++counts_by_code[scan.code()];
+  }
+  EXPECT_THAT(counts_by_code, testing::ElementsAre(testing::Key(0), testing::Key(EWOULDBLOCK)));
+}
+
+TEST_F(BufferedRocksDbTest, NonBlockingSnapshotRefusesALongScanOfMemory) {
+  const std::unique_ptr<Index> index =
+      test::GetValue(OpenRocksDbIndex(parent_.GetPath("index"), 8 * kMiB, IndexMode::kReadWrite));
+  const auto scan = [&] {
+    return index->TakeNonBlockingSnapshot()->Scan("0", ":", [](auto, auto) { return true; });
+  };
+  EXPECT_OK(scan());
+  for (const auto& value : {std::optional<std::string>("value"), std::optional<std::string>()}) {
+    for (int key = 0; key < 1000; ++key) ASSERT_OK(index->Write({{std::to_string(key), value}}));
+    EXPECT_ERROR(EWOULDBLOCK, scan());
+  }
+}
 
 // Batch `step` adds key `step` and stores the number of such keys.
-TEST_F(ConcurrentBufferedIndexTest, SnapshotsHaveWholeBatchesDuringWritesAndFlushes) {
+TEST_F(BufferedRocksDbTest, SnapshotsHaveWholeBatchesDuringWritesAndFlushes) {
   const std::unique_ptr<Index> index = CreateBufferedIndex(
       test::GetValue(OpenRocksDbIndex(parent_.GetPath("index"), kMiB, IndexMode::kReadWrite)),
       kKiB);
