@@ -126,7 +126,8 @@ class MountCommand final : public Command {
       std::fflush(stdout);
     }
     SF_RETURN_IF_ERROR(on_mounted());
-    spdlog::info("mounted {:?}", options_.mount_point);
+    spdlog::info("mounted {:?}{}", options_.mount_point,
+                 mount->async_io() != nullptr ? " with async I/O" : "");
     loop->Run();
     return {};
   }

@@ -118,7 +118,6 @@ Status Mount::MountSession() {
       const bool uses_async_io,
       ChooseAsyncIo(options_.uses_async_io, std::bind_front(&Mount::CreateSession, this)));
   if (uses_async_io) async_io_ = std::make_unique<AsyncIo>(shards_.size());
-  if (uses_async_io) spdlog::info("async I/O is on: libaio and io_uring calls run concurrently");
   session_ = CreateSession(MakeOperationTable());
   if (!session_ || fuse_session_mount(session_.get(), options_.mount_point.c_str()) != 0) {
     return MakeError(EIO, "cannot mount {}: FUSE needs fusermount3 and access to /dev/fuse",

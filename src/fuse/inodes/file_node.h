@@ -8,6 +8,7 @@
 #include <string>
 
 #include "fuse/access/permissions.h"
+#include "fuse/async_io/path_rotation.h"
 #include "fuse/data/appender.h"
 #include "fuse/data/write_behind.h"
 #include "fuse/data/write_routing.h"
@@ -221,6 +222,7 @@ struct Handle {
   JobSettings job;  // Of the process that opened it.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
+  PathRotation path_rotation;
   // The kernel's end of the latest request that may be an append, and whether a request at that
   // offset has failed in a call that io_uring may continue: see RecordAppendResult.
   std::optional<std::uint64_t> last_append_end;

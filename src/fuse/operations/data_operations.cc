@@ -217,7 +217,8 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   if (call.extent.offset < handle.node->write_behind.GetEndOffset())
     co_return co_await ReadBuffered(shard, request, handle.node->write_behind, std::move(call));
   call.is_file_being_written = handle.node->IsBeingWritten(shard.loop().Now() - kReadLeaseTerm);
-  const TransferPath path = handle.transfer_path;
+  const TransferPath path = handle.path_rotation.ChoosePath(
+      handle.transfer_path, *handle.node, call.flags, call.extent.size, call.rotation_token);
   co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file,
                                 std::move(call));
 }
@@ -275,7 +276,9 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   }
   FileNode& node = *handle.node;
   const bool uses_helpers = call.staging && ShouldUseHelpers(shard.mount(), call.data.size());
-  TransferPath path = uses_helpers ? TransferPath{&shard, node.file} : handle.transfer_path;
+  TransferPath path = handle.path_rotation.ChoosePath(handle.transfer_path, node, call.flags,
+                                                      call.data.size(), call.rotation_token);
+  if (uses_helpers) path = {&shard, node.file};
   if (IsSmallWrite(node.layout, call.data.size())) path = node.small_writes.ChoosePath(shard, node);
   co_return co_await ContinueOn(*path.shard, shard, request, TransferWrite, path.file,
                                 std::move(call), &shard, uses_helpers);

@@ -22,6 +22,7 @@ struct ReadCall {
   RingOffsetGuard::TransferPtr ring_transfer;
   std::uint64_t page_loss_count = CountEndedPageLosses();  // At the request's arrival.
   std::uint64_t request_id = RequestReader::GetCurrentRequestId();
+  PathRotation::Token rotation_token;
   bool is_file_being_written = false;  // By this mount.
 };
 
@@ -56,6 +57,7 @@ struct WriteCall {
   std::shared_ptr<ThreadWrites> thread;  // Null if the request has no visible thread.
   std::optional<Staging> staging;
   std::uint64_t request_id = RequestReader::GetCurrentRequestId();
+  PathRotation::Token rotation_token;
   std::unique_ptr<WriteSequence::Ticket> ticket;  // Only on the file's shard.
 };
 
