@@ -6,10 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cinttypes>
 #include <filesystem>
-#include <map>
-#include <sstream>
 
 #include "base/file_descriptor.h"
 #include "fuse/callers/caller.h"
@@ -21,54 +18,47 @@ namespace {
 constexpr std::string_view kRingName = "anon_inode:[io_uring]";
 // 32,768 entries of 128 bytes.
 constexpr std::size_t kMaxArraySize = std::size_t{4} << 20;
+constexpr std::size_t kMinArraySize = 4096;
 
-// Returns the size of each ring's array of entries, by the ring's inode number.
-std::map<std::uint64_t, std::size_t> ReadEntryArraySizes(pid_t thread_id) {
-  std::map<std::uint64_t, std::size_t> sizes;
-  std::istringstream lines(ReadMappingTable(thread_id));
-  for (std::string line; std::getline(lines, line);) {
-    if (!line.ends_with(kRingName)) continue;
-    std::size_t start = 0;
-    std::size_t end = 0;
-    std::size_t offset = 0;
-    std::uint64_t inode = 0;
-    std::sscanf(line.c_str(), "%zx-%zx %*s %zx %*s %" SCNu64, &start, &end, &offset, &inode);
-    if (offset == IORING_OFF_SQES) sizes[inode] = end - start;
+// Only the process's mapping table has the size of the array, and that is slow to read. But the
+// kernel either refuses a larger mapping, or leaves the rest of it without pages.
+void AppendEntries(const FileDescriptor& ring, std::vector<io_uring_sqe>& entries) {
+  for (std::size_t size = kMaxArraySize; size >= kMinArraySize; size /= 2) {
+    void* const array = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, ring.get(), IORING_OFF_SQES);
+    if (array == MAP_FAILED) continue;
+    for (std::size_t offset = 0; offset < size;) {
+      const std::size_t old_count = entries.size();
+      const std::size_t part_size = std::max(offset, kMinArraySize);
+      entries.resize(old_count + part_size / sizeof(io_uring_sqe));
+      const iovec target{&entries[old_count], part_size};
+      const iovec source{static_cast<std::byte*>(array) + offset, part_size};
+      // A load past the array would raise SIGBUS.
+      const ssize_t read_size = ::process_vm_readv(::getpid(), &target, 1, &source, 1, 0);
+      entries.resize(old_count + std::max<ssize_t>(read_size, 0) / sizeof(io_uring_sqe));
+      if (read_size != static_cast<ssize_t>(part_size)) break;
+      offset += part_size;
+    }
+    ::munmap(array, size);
+    return;
   }
-  return sizes;
 }
 
 }  // namespace
 
 std::vector<io_uring_sqe> ReadRingEntries(pid_t thread_id) {
   std::vector<io_uring_sqe> entries;
-  auto sizes = ReadEntryArraySizes(thread_id);
   const FileDescriptor process(
       static_cast<int>(::syscall(SYS_pidfd_open, ReadProcessId(thread_id), 0)));
   const std::string directory = fmt::format("/proc/{}/fd", thread_id);
   std::error_code error;
   for (const int descriptor : ListNumbers(directory, error)) {
-    if (sizes.empty()) break;
     const std::string path = fmt::format("{}/{}", directory, descriptor);
     if (std::filesystem::read_symlink(path, error) != kRingName) continue;
     // Linux 6.1 does not let process_vm_readv read the process's own mapping.
     const FileDescriptor ring(
         static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
     const std::string own_path = fmt::format("/proc/thread-self/fd/{}", ring.get());
-    const Result<FileIdentity> identity = ReadFileIdentity(own_path);
-    if (!identity.ok() || std::filesystem::read_symlink(own_path, error) != kRingName) continue;
-    const auto size = sizes.extract(identity->inode);
-    if (!size) continue;
-    void* const array =
-        ::mmap(nullptr, size.mapped(), PROT_READ, MAP_SHARED, ring.get(), IORING_OFF_SQES);
-    if (array == MAP_FAILED) continue;
-    const std::size_t old_count = entries.size();
-    entries.resize(old_count + std::min(size.mapped(), kMaxArraySize) / sizeof(io_uring_sqe));
-    const iovec target{&entries[old_count], (entries.size() - old_count) * sizeof(io_uring_sqe)};
-    const iovec source{array, target.iov_len};
-    // A mapping can be larger than the array, and a load past that would raise SIGBUS.
-    ::process_vm_readv(::getpid(), &target, 1, &source, 1, 0);
-    ::munmap(array, size.mapped());
+    if (std::filesystem::read_symlink(own_path, error) == kRingName) AppendEntries(ring, entries);
   }
   return entries;
 }
