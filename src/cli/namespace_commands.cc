@@ -4,6 +4,7 @@
 #include "cli/file_command.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "mount_protocol/user_ioctls.h"
 #include "tools/file_tree.h"
 
 namespace stripeflow {
@@ -15,16 +16,22 @@ class ChangeCommand : public FileCommand {
   Status Run(const OptionSet& options) final {
     // Without this check, a path that is meant as a local one would name a cluster file.
     for (const std::string& operand : ListDestructiveOperands()) {
-      if (!operand.starts_with(kClusterPrefix))
-        return MakeError(EXDEV, "path \"{}\" must start with sf:; only cp takes local paths",
-                         operand);
+      if (!operand.starts_with(kClusterPrefix) && !IsMountPath(operand)) {
+        return MakeError(EXDEV, "path \"{}\" must start with sf:{}", operand,
+                         AcceptsMountPaths() ? ", or be inside a Stripeflow mount"
+                                             : "; only cp takes local paths");
+      }
     }
-    SF_ASSIGN_OR_RETURN(const DirectoryPtr cluster, GetCluster(options));
+    DirectoryPtr cluster;
     Status failure;
     Json changed_paths = Json::array();
     for (const std::string& operand : operands_) {
-      const std::string path = ToClusterPath(operand);
-      Status status = ChangePath({cluster, path});
+      const bool is_on_mount = AcceptsMountPaths() && !operand.starts_with(kClusterPrefix);
+      if (!is_on_mount && !cluster) {
+        SF_ASSIGN_OR_RETURN(cluster, GetCluster(options));
+      }
+      const std::string path = is_on_mount ? operand : ToClusterPath(operand);
+      Status status = ChangePath({is_on_mount ? CreateLocalFileSystem() : cluster, path});
       if (status.ok()) {
         changed_paths.push_back(path);
         continue;
@@ -40,14 +47,24 @@ class ChangeCommand : public FileCommand {
   virtual Status ChangePath(const Location& location) = 0;
   // The operands that may be removed or replaced.
   virtual std::vector<std::string> ListDestructiveOperands() const { return {}; }
+  // Whether an operand without the prefix may be on a mount, which needs no cluster key.
+  virtual bool AcceptsMountPaths() const { return false; }
 
   std::vector<std::string> operands_;
+
+ private:
+  bool IsMountPath(const std::string& path) const {
+    StripingMessage message;
+    return AcceptsMountPaths() &&
+           CallMountIoctl(GetParentPath(path), kGetStripingIoctl, &message, "open").ok();
+  }
 };
 
 class RemoveCommand final : public ChangeCommand {
  public:
   void DefineOptions(OptionSet& options) override {
-    options.AddPathList("PATH", operands_, "Files to remove, written sf:/path")
+    options
+        .AddPathList("PATH", operands_, "Files to remove, written sf:/path or as a path on a mount")
         .MakeOperand()
         .Require();
     options.AddFlag("recursive", is_recursive_, "Remove directories and their contents")
@@ -70,6 +87,7 @@ class RemoveCommand final : public ChangeCommand {
   }
 
   std::vector<std::string> ListDestructiveOperands() const override { return operands_; }
+  bool AcceptsMountPaths() const override { return true; }
 
   Status Remove(const Location& location) const {
     SF_ASSIGN_OR_RETURN(const Location entry, ResolveParent(location));

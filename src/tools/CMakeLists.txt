@@ -1,1 +1,1 @@
-stripeflow_add_module(tools sf_api sf_base)
+stripeflow_add_module(tools sf_api sf_base sf_mount_protocol)

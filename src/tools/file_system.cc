@@ -3,6 +3,14 @@
 #include <filesystem>
 
 namespace stripeflow {
+
+Status FileSystem::RemoveNames(std::span<const std::string> names, bool are_directories) {
+  for (const std::string& name : names) {
+    Status status = are_directories ? RemoveDirectory(name) : Unlink(name);
+    if (!status.ok() && status.code() != ENOENT) return status;
+  }
+  return {};
+}
 namespace {
 
 std::filesystem::path TrimTrailingSlashes(const std::string& path) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -80,6 +81,14 @@ class FileSystem {
   // Stat for the id, the mode and the owner alone. It also succeeds for a damaged file.
   virtual Result<FileAttributes> LookUp(const std::string& path) { return Stat(path); }
   virtual Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) = 0;
+  // ListDirectory, with ids only for directories. It also succeeds beside a damaged file.
+  virtual Result<std::vector<DirectoryEntryInfo>> ListNames(const std::string& path) {
+    return ListDirectory(path);
+  }
+  // How many names RemoveNames should get at once.
+  virtual std::size_t GetRemovalBatchSize() const { return 1; }
+  // Unlink or RemoveDirectory for each of `names`, without an error for an absent one.
+  virtual Status RemoveNames(std::span<const std::string> names, bool are_directories);
   virtual Status RemoveDirectory(const std::string& path) = 0;
   virtual Status Unlink(const std::string& path) = 0;
   // `target_directory` must be of the same implementation.

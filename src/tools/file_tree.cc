@@ -12,12 +12,13 @@ namespace {
 
 std::string GetTemporaryPrefix(std::string_view tag) { return fmt::format(".stripeflow-{}", tag); }
 
-Result<std::vector<TreeEntry>> ListChildren(const TreeEntry& parent) {
+Result<std::vector<TreeEntry>> ListChildren(const TreeEntry& parent, bool needs_ids) {
   DirectoryPtr directory = parent.location.directory;
   if (parent.depth != 0) {
     SF_ASSIGN_OR_RETURN(directory, directory->OpenDirectory(parent.location.path, parent.id));
   }
-  SF_ASSIGN_OR_RETURN(const auto listing, directory->ListDirectory("."));
+  SF_ASSIGN_OR_RETURN(const auto listing,
+                      needs_ids ? directory->ListDirectory(".") : directory->ListNames("."));
   std::vector<TreeEntry> children;
   children.reserve(listing.size());
   for (const DirectoryEntryInfo& entry : listing) {
@@ -30,15 +31,37 @@ Result<std::vector<TreeEntry>> ListChildren(const TreeEntry& parent) {
   return children;
 }
 
+struct RemovalBatch {
+  std::size_t first_index = 0;  // In the tree. All entries have its directory and kind.
+  std::vector<std::string> names;
+};
+
+std::vector<RemovalBatch> SplitIntoBatches(const std::vector<TreeEntry>& tree) {
+  std::vector<RemovalBatch> batches;
+  const auto get_kind = [&](std::size_t index) {
+    return std::pair(tree[index].location.directory.get(), S_ISDIR(tree[index].type));
+  };
+  for (std::size_t index = 0; index < tree.size(); ++index) {
+    const auto& [directory, name] = tree[index].location;
+    if (batches.empty() || get_kind(index) != get_kind(index - 1) ||
+        batches.back().names.size() == directory->GetRemovalBatchSize()) {
+      batches.push_back({index});
+    }
+    batches.back().names.push_back(name);
+  }
+  return batches;
+}
+
 }  // namespace
 
-Result<std::vector<TreeEntry>> ListTree(const DirectoryPtr& directory, bool is_recursive) {
+Result<std::vector<TreeEntry>> ListTree(const DirectoryPtr& directory, bool is_recursive,
+                                        bool needs_ids) {
   std::vector<TreeEntry> tree;
   std::vector<TreeEntry> level = {{.location = {directory, "."}}};
   while (!level.empty()) {
     std::vector<std::vector<TreeEntry>> listings(level.size());
     SF_RETURN_IF_ERROR(RunInParallel(level.size(), kMetadataConcurrency, [&](std::size_t index) {
-      SF_ASSIGN_OR_RETURN(listings[index], ListChildren(level[index]));
+      SF_ASSIGN_OR_RETURN(listings[index], ListChildren(level[index], needs_ids));
       return Status();
     }));
     level.clear();
@@ -58,18 +81,23 @@ Status RemoveTree(const Location& entry,
   if (status.code() != EISDIR) return status;
   SF_ASSIGN_OR_RETURN(const DirectoryPtr root,
                       entry.directory->OpenDirectory(GetBaseName(entry.path)));
-  SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree, ListTree(root));
-  std::ranges::reverse(tree);
-  const auto remove_entry = [&](std::size_t index) {
-    on_progress(index, tree.size());
-    const auto& [directory, name] = tree[index].location;
-    return IgnoreError(
-        S_ISDIR(tree[index].type) ? directory->RemoveDirectory(name) : directory->Unlink(name),
-        ENOENT);
+  SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree,
+                      ListTree(root, /*is_recursive=*/true, /*needs_ids=*/false));
+  std::ranges::stable_sort(tree, std::greater(), [](const TreeEntry& child) {
+    return std::pair(child.depth, S_ISDIR(child.type));
+  });
+  const std::vector<RemovalBatch> batches = SplitIntoBatches(tree);
+  const auto get_depth = [&](std::size_t index) { return tree[batches[index].first_index].depth; };
+  const auto remove_batch = [&](std::size_t index) {
+    const auto& [first_index, names] = batches[index];
+    on_progress(first_index, tree.size());
+    return tree[first_index].location.directory->RemoveNames(names,
+                                                             S_ISDIR(tree[first_index].type));
   };
-  SF_RETURN_IF_ERROR(RunInStages(
-      tree.size(), kMetadataConcurrency, [&](std::size_t index) { return tree[index].depth; },
-      remove_entry));
+  // About twice kMetadataConcurrency removals are in progress.
+  const std::size_t thread_count = std::min(
+      kMetadataConcurrency, 2 * kMetadataConcurrency * batches.size() / (tree.size() + 1) + 1);
+  SF_RETURN_IF_ERROR(RunInStages(batches.size(), thread_count, get_depth, remove_batch));
   return entry.directory->RemoveDirectory(entry.path);
 }
 

@@ -21,8 +21,9 @@ struct TreeEntry {
 };
 
 // Lists `directory` and, if `is_recursive`, everything below it, ordered by depth. Symbolic links
-// are not followed.
-Result<std::vector<TreeEntry>> ListTree(const DirectoryPtr& directory, bool is_recursive = true);
+// are not followed. Without `needs_ids`, only directories have one.
+Result<std::vector<TreeEntry>> ListTree(const DirectoryPtr& directory, bool is_recursive = true,
+                                        bool needs_ids = true);
 
 // Removes `entry`, a result of ResolveParent, and if it is a directory everything below it.
 // `on_progress` runs on any thread.

@@ -12,6 +12,7 @@
 #include "base/durable_directory.h"
 #include "base/file_descriptor.h"
 #include "base/unix_time.h"
+#include "mount_protocol/removal_ioctl.h"
 #include "tools/file_system.h"
 
 namespace stripeflow {
@@ -223,24 +224,31 @@ class LocalFileSystem final : public FileSystem {
   }
 
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {
-    SF_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenEntry(path, O_RDONLY | O_DIRECTORY));
-    std::vector<DirectoryEntryInfo> entries;
-    alignas(dirent64) std::array<char, 32 * kKiB> buffer;
-    while (const ssize_t size = ::getdents64(directory.get(), buffer.data(), buffer.size())) {
-      SF_RETURN_IF_ERROR(CheckCall(static_cast<int>(size), "list", FormatPath(path)));
-      for (ssize_t offset = 0; offset < size;) {
-        const auto* const entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
-        offset += entry->d_reclen;
-        const std::string name = entry->d_name;
-        if (name == "." || name == "..") continue;
-        struct stat status {};
-        const int result = ::fstatat(directory.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
-        if (result != 0 && errno == ENOENT) continue;
-        SF_RETURN_IF_ERROR(CheckCall(result, "access", JoinPath(FormatPath(path), name)));
-        entries.push_back({name, status.st_ino, status.st_mode & S_IFMT});
+    return ReadEntries(path, /*needs_ids=*/true);
+  }
+  Result<std::vector<DirectoryEntryInfo>> ListNames(const std::string& path) override {
+    return ReadEntries(path, /*needs_ids=*/false);
+  }
+
+  std::size_t GetRemovalBatchSize() const override { return RemovalMessage::kMaxNameCount; }
+  // After any failure of the ioctl, the system calls remove the rest or name the cause.
+  Status RemoveNames(std::span<const std::string> names, bool are_directories) override {
+    while (!names.empty()) {
+      SF_RETURN_IF_ERROR(FileSystem::RemoveNames(names.first(1), are_directories));
+      names = names.subspan(1);
+      RemovalMessage message{are_directories};
+      std::size_t count = 0;
+      for (std::size_t size = 0; count < std::min(names.size(), RemovalMessage::kMaxNameCount) &&
+                                 size + names[count].size() < message.names.size();) {
+        size += names[count++].copy(&message.names[size], NAME_MAX) + 1;
       }
+      if (count == 0) continue;
+      const Result<FileDescriptor> directory = OpenEntry(".", O_RDONLY | O_DIRECTORY);
+      if (!directory.ok() || ::ioctl(directory->get(), kRemoveNamesIoctl, &message) != 0)
+        SF_RETURN_IF_ERROR(FileSystem::RemoveNames(names.first(count), are_directories));
+      names = names.subspan(count);
     }
-    return entries;
+    return {};
   }
 
   Status RemoveDirectory(const std::string& path) override {
@@ -287,6 +295,32 @@ class LocalFileSystem final : public FileSystem {
   }
 
  private:
+  Result<std::vector<DirectoryEntryInfo>> ReadEntries(const std::string& path,
+                                                      bool needs_ids) const {
+    SF_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenEntry(path, O_RDONLY | O_DIRECTORY));
+    std::vector<DirectoryEntryInfo> entries;
+    alignas(dirent64) std::array<char, 32 * kKiB> buffer;
+    while (const ssize_t size = ::getdents64(directory.get(), buffer.data(), buffer.size())) {
+      SF_RETURN_IF_ERROR(CheckCall(static_cast<int>(size), "list", FormatPath(path)));
+      for (ssize_t offset = 0; offset < size;) {
+        const auto* const entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
+        offset += entry->d_reclen;
+        const std::string name = entry->d_name;
+        if (name == "." || name == "..") continue;
+        if (!needs_ids && entry->d_type != DT_DIR && entry->d_type != DT_UNKNOWN) {
+          entries.push_back({name, 0, static_cast<std::uint32_t>(DTTOIF(entry->d_type))});
+          continue;
+        }
+        struct stat status {};
+        const int result = ::fstatat(directory.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
+        if (result != 0 && errno == ENOENT) continue;
+        SF_RETURN_IF_ERROR(CheckCall(result, "access", JoinPath(FormatPath(path), name)));
+        entries.push_back({name, status.st_ino, status.st_mode & S_IFMT});
+      }
+    }
+    return entries;
+  }
+
   Result<FileDescriptor> OpenSelf() const {
     const std::string path = FormatPath(".");
     FileDescriptor directory(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));

@@ -135,7 +135,7 @@ Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
                                                SetAttributesRequest request) {
   // A buffered write would log a later time.
   if (request.modification_time_ns) co_await write_behind.Drain();
-  if (request.modification_time_ns && open_count == 0) co_await link_.engine().LoadWriteTime(file);
+  if (request.modification_time_ns) co_await link_.engine().LoadWriteTime(file);
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
   request.call_time_ns = link_.engine().IssueFileTime(file);
   Result<FileInfo> info = co_await link_.SetAttributes(caller, request, permissions_);

@@ -5,6 +5,7 @@ namespace {
 
 // Covers the time from a rename's lookups to its permission checks.
 constexpr Duration kSearchLifetime = 2s;
+constexpr Duration kRemovalLifetime = 2s;
 
 }  // namespace
 
@@ -98,14 +99,28 @@ bool NamespaceHints::HasRecentSearch(pid_t thread_id, FileId directory, TimePoin
   return found != search_expiries_.end() && now < found->second;
 }
 
+void NamespaceHints::RecordRemoval(pid_t thread_id, FileId directory, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  // All threads outside the mount's PID namespace have the id 0.
+  if (thread_id != 0) removal_expiries_[{thread_id, directory}] = now + kRemovalLifetime;
+}
+
+bool NamespaceHints::TakeRecentRemoval(pid_t thread_id, FileId directory, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = removal_expiries_.extract({thread_id, directory});
+  return !entry.empty() && now < entry.mapped();
+}
+
 void NamespaceHints::RemoveExpired(TimePoint now) {
   aliases_.RemoveExpired(now);
+  listings_.RemoveExpired(now);
   const std::scoped_lock lock(mutex_);
   const auto is_expired = [now](const auto& entry) {
     return entry.second.save_time + kMaxDirectoryAttributeAge < now;
   };
   std::erase_if(directories_, is_expired);
   std::erase_if(search_expiries_, [now](const auto& entry) { return entry.second <= now; });
+  std::erase_if(removal_expiries_, [now](const auto& entry) { return entry.second <= now; });
   std::erase_if(lookups_, [now](const auto& entry) {
     return entry.second.save_time + kLookupLifetime < now;
   });

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/event_loop.h"
+#include "fuse/names/listing_table.h"
 #include "fuse/names/rename_aliases.h"
 #include "protocol/meta_namespace_messages.h"
 
@@ -50,7 +51,13 @@ class NamespaceHints {
   // Whether such a lookup of `thread_id` has ended recently, and after its last ForgetLookup.
   bool HasRecentSearch(pid_t thread_id, FileId directory, TimePoint now) const;
 
+  // Call it for an unlink or rmdir request in `directory`, which the kernel has thus allowed.
+  void RecordRemoval(pid_t thread_id, FileId directory, TimePoint now);
+  // Returns true once after such a request of `thread_id`.
+  bool TakeRecentRemoval(pid_t thread_id, FileId directory, TimePoint now);
+
   RenameAliases& aliases() { return aliases_; }
+  ListingTable& listings() { return listings_; }
 
   void RemoveExpired(TimePoint now);
 
@@ -72,10 +79,12 @@ class NamespaceHints {
   void RefreshDirectory(const FileInfo& directory, TimePoint start_time);
 
   RenameAliases aliases_;
+  ListingTable listings_;
   mutable std::mutex mutex_;
   std::unordered_map<FileId, SavedDirectory> directories_;
   std::unordered_map<pid_t, SavedLookup> lookups_;
   std::map<std::pair<pid_t, FileId>, TimePoint> search_expiries_;
+  std::map<std::pair<pid_t, FileId>, TimePoint> removal_expiries_;
 };
 
 }  // namespace stripeflow::mount

@@ -11,6 +11,8 @@
 #include "fuse/mount.h"
 #include "fuse/names/moved_directories.h"
 #include "fuse/operations/data_operations.h"
+#include "fuse/operations/listing_prefetch.h"
+#include "protocol/write_time.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -97,9 +99,10 @@ std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& reques
 }
 
 // Also updates the node's queried size.
-Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, FileNode& node) {
+Task<Result<FileInfo>> FetchAttributes(Shard& shard, FileNode& node,
+                                       std::optional<LookupResult> saved) {
   const TimePoint deadline = shard.link().GetDeadline();
-  if (std::optional<LookupResult> saved = TakeLookupResult(shard, request, node)) {
+  if (saved) {
     if (!saved->is_new_file || node.NeedsSizeWatch())
       SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
     node.ApplyWriteTimes(/*buffered_time_ns=*/0, saved->info);
@@ -115,20 +118,46 @@ Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, Fil
   co_return info;
 }
 
+fuse_entry_param MakeRegularEntry(const FileInfo& info, std::uint64_t size,
+                                  std::uint64_t data_size) {
+  fuse_entry_param entry = MakeEntry(info, size);
+  // tar takes a file without blocks for one hole, and does not read it.
+  entry.attr.st_blocks =
+      DivideRoundingUp(std::max(data_size, std::min(size, kBlockSize)), kStatBlockSize);
+  return entry;
+}
+
+// For a file that is not open here. An open that follows has no size watch, as after a notice.
+Task<Status> ReplyLeasedSize(Shard& shard, Request& request, FileNode& node, FileInfo info,
+                             LeasedSize leased) {
+  node.RecordSizeNotice();
+  node.last_known_size = leased.size;
+  ApplyLoggedWriteTime(leased.write_time_ns, info);
+  const fuse_entry_param entry =
+      MakeRegularEntry(info, leased.size, leased.size - std::min(leased.size, leased.hole_size));
+  co_await node.kernel_size.RaiseSize();
+  DiscardReplyDuringRemoval(shard, request, info);
+  node.kernel_size.PrepareAttributeReply(leased.size);
+  request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
+  co_return Status();
+}
+
 Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
                                   bool is_for_seek) {
   KernelSize& kernel_size = node->kernel_size;
   if (is_for_seek) kernel_size.RecordInodeLock();
   const bool may_deflate = is_for_seek || kernel_size.writer_count() == 0;
   const FileNode::ExactSizeToken token = may_deflate ? node->GetExactSizeToken() : nullptr;
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
+  const std::optional<LookupResult> saved = TakeLookupResult(shard, request, *node);
+  if (saved && !is_for_seek && node->open_count == 0 && node->write_behind.GetEndOffset() == 0) {
+    if (const auto leased = AdvanceListing(shard, request.caller().pid, saved->info))
+      co_return co_await ReplyLeasedSize(shard, request, *node, saved->info, *leased);
+  }
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, *node, saved));
   if (request.caller().pid == 0) co_await node->RefreshKernelPermissions();
   co_await node->backing.CorrectSize();
   const std::uint64_t size = node->queried_size();
-  fuse_entry_param entry = MakeEntry(info, size);
-  // tar takes a file without blocks for one hole, and does not read it.
-  const std::uint64_t data_size = std::max(node->queried_data_size(), std::min(size, kBlockSize));
-  entry.attr.st_blocks = DivideRoundingUp(data_size, kStatBlockSize);
+  const fuse_entry_param entry = MakeRegularEntry(info, size, node->queried_data_size());
   if (is_for_seek) {
     SF_CO_RETURN_IF_ERROR(co_await kernel_size.PrepareSeek(request.caller().pid));
   } else if (node->open_count == 0) {

@@ -1,5 +1,6 @@
 #include "fuse/operations/directory_operations.h"
 
+#include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
 
 namespace stripeflow::mount {
@@ -14,8 +15,8 @@ std::uint64_t AssignOffset(DirectoryCursor& cursor, const std::string& name) {
 }
 
 // Returns the index in `cursor.page` of the entry at `offset`.
-Task<Result<std::size_t>> SeekCursor(ClusterLink& link, FileId id, DirectoryCursor& cursor,
-                                     std::uint64_t offset) {
+Task<Result<std::size_t>> SeekCursor(Shard& shard, pid_t thread_id, FileId id,
+                                     DirectoryCursor& cursor, std::uint64_t offset) {
   if (offset == 0 &&
       cursor.names.size() > std::exchange(cursor.returned_count, 0) + kMaxRemovedNameCount) {
     cursor = {};
@@ -31,7 +32,9 @@ Task<Result<std::size_t>> SeekCursor(ClusterLink& link, FileId id, DirectoryCurs
     if (index > cursor.page.size() || (index == cursor.page.size() && cursor.has_more)) {
       const ReadDirectoryRequest request{
           .path = {.base = id}, .after_name = known_offset > first_name_offset ? name : ""};
-      SF_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await link.CallMeta(request));
+      SF_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await shard.link().CallMeta(request));
+      shard.mount().hints().listings().AddPage(thread_id, id, page.entries,
+                                               request.after_name.empty(), shard.loop().Now());
       cursor.page = {{".", id, FileType::kDirectory}, {"..", page.parent, FileType::kDirectory}};
       if (known_offset > first_name_offset) cursor.page = {{name}};
       index = std::min<std::size_t>(known_offset, cursor.page.size());
@@ -48,7 +51,8 @@ Task<Result<std::size_t>> SeekCursor(ClusterLink& link, FileId id, DirectoryCurs
 
 Task<Status> ReadDirectory(Shard& shard, Request& request, FileId id, DirectoryCursor* cursor,
                            std::uint64_t offset, std::size_t max_size) {
-  SF_CO_ASSIGN_OR_RETURN(std::size_t index, co_await SeekCursor(shard.link(), id, *cursor, offset));
+  SF_CO_ASSIGN_OR_RETURN(std::size_t index,
+                         co_await SeekCursor(shard, request.caller().pid, id, *cursor, offset));
   std::string output(max_size, '\0');
   std::size_t size = 0;
   for (; index < cursor->page.size(); ++index) {

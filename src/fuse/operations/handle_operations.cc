@@ -221,6 +221,8 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
   if (node->is_unlinked && node->open_count == 0 && !accepts_deleted) {
     co_return MakeError(ESTALE, "file={} was removed", id);
   }
+  shard.mount().hints().listings().RecordOpen(request.caller().pid, node->last_info(),
+                                              /*can_write=*/(flags & O_ACCMODE) != O_RDONLY);
   co_return co_await OpenAndReply(shard, request, node, flags, std::move(job), nullptr);
 }
 

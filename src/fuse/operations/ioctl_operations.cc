@@ -8,8 +8,10 @@
 #include "base/run_on_executor.h"
 #include "fuse/data/shim_transfer.h"
 #include "fuse/mount.h"
+#include "fuse/operations/namespace_operations.h"
 #include "fuse/operations/user_operations.h"
 #include "fuse/operations/window_operation.h"
+#include "mount_protocol/removal_ioctl.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -86,6 +88,11 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
   } else if (command == kSetWriteBehindIoctl) {
     shard.Submit(Request(raw), SetWriteBehind, id,
                  ReadMessage<WriteBehindMessage>(input, input_size));
+  } else if (!is_regular && command == kRemoveNamesIoctl) {
+    const auto message = ReadMessage<RemovalMessage>(input, input_size);
+    shard.mount().GetNamespaceShard().Submit(
+        Request(raw), RemoveNames, id, std::string(message.names.begin(), message.names.end()),
+        message.are_directories != 0);
   } else if (command == kGetQuotaIoctl) {
     shard.Submit(Request(raw), GetQuota, ReadMessage<QuotaMessage>(input, input_size));
   } else {

@@ -9,6 +9,7 @@
 #include "fuse/operations/attribute_operations.h"
 #include "fuse/operations/orphan_operations.h"
 #include "fuse/operations/quota_operations.h"
+#include "mount_protocol/removal_ioctl.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -92,6 +93,20 @@ void ReplyToRemoval(Shard& shard, Request& request, std::shared_ptr<RemovalTable
     shard.RunUntilShutdown(KeepUntilReplyIsProcessed(shard, std::move(removal)));
 }
 
+Task<Status> SendDirectoryRemoval(Shard& shard, RemoveRequest remove) {
+  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
+                         co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
+  shard.mount().kernel_directories().RecordRemoval(remove.path, reply.removed_file);
+  co_return Status();
+}
+
+// The kernel does not learn of it, as if another mount had removed the name.
+Task<Status> SendRemoval(Shard& shard, RemoveRequest remove) {
+  if (remove.is_directory) co_return co_await SendDirectoryRemoval(shard, remove);
+  RemovalTable::Removal removal;
+  co_return (co_await RemoveName(shard, removal, remove, &MetaClient::Remove)).status();
+}
+
 }  // namespace
 
 CreateRequest MakeCreateRequest(const Shard& shard, PathReference path, FileType type, mode_t mode,
@@ -173,6 +188,7 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
   const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, remove.path);
   SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
                          co_await RemoveName(shard, *removal, remove, &MetaClient::Remove));
+  hints.RecordRemoval(request.caller().pid, remove.path.base, shard.loop().Now());
   ReplyToRemoval(shard, request, removal, removed_id);
   co_return Status();
 }
@@ -183,9 +199,38 @@ Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path)
   const RemoveRequest remove{
       .path = std::move(path), .is_directory = true, .caller = DescribeCaller(request.caller())};
   ForbidInterruption(request);
-  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
-                         co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
-  shard.mount().kernel_directories().RecordRemoval(remove.path, reply.removed_file);
+  SF_CO_RETURN_IF_ERROR(co_await SendDirectoryRemoval(shard, remove));
+  shard.mount().hints().RecordRemoval(request.caller().pid, remove.path.base, shard.loop().Now());
+  co_return Status();
+}
+
+Task<Status> RemoveNames(Shard& shard, Request& request, FileId directory, std::string names,
+                         bool are_directories) {
+  NamespaceHints& hints = shard.mount().hints();
+  if (!hints.TakeRecentRemoval(request.caller().pid, directory, shard.loop().Now()))
+    co_return MakeError(EPERM, "the thread has not just removed a name in file={}", directory);
+  RemoveRequest remove{.is_directory = are_directories, .caller = DescribeCaller(request.caller())};
+  std::vector<Task<Status>> removals;
+  for (std::size_t offset = 0; offset < names.size() && names[offset] != '\0';
+       offset += remove.path.path.size() + 1) {
+    remove.path = {directory, &names[offset]};
+    const std::string& name = remove.path.path;
+    if (name.find('/') != std::string::npos || name == "." || name == ".." ||
+        removals.size() == RemovalMessage::kMaxNameCount) {
+      co_return MakeError(EINVAL, "name={:?} is not a single component, or has an index above {}",
+                          name, RemovalMessage::kMaxNameCount - 1);
+    }
+    removals.push_back(SendRemoval(shard, remove));
+  }
+  ForbidInterruption(request);
+  const std::vector<Status> results = co_await WhenAll(std::move(removals));
+  // The replies have saved its attributes in any order.
+  hints.ForgetDirectory(directory);
+  KernelInode(shard.mount().connection(), directory).DiscardPendingReplies();
+  for (const Status& result : results) {
+    if (!result.ok() && result.code() != ENOENT) co_return result;
+  }
+  request.Reply(fuse_reply_ioctl, 0, nullptr, 0);
   co_return Status();
 }
 

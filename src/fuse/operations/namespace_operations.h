@@ -21,6 +21,9 @@ Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path)
 Task<Status> ReadSymlink(Shard& shard, Request& request, FileId id);
 Task<Status> Unlink(Shard& shard, Request& request, PathReference path);
 Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path);
+// Serves kRemoveNamesIoctl, with the fields of its message.
+Task<Status> RemoveNames(Shard& shard, Request& request, FileId directory, std::string names,
+                         bool are_directories);
 Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathReference target,
                     unsigned flags);
 

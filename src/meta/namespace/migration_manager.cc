@@ -152,7 +152,8 @@ Task<Result<EmptyReply>> MigrationManager::ReplaceFile(Operation& operation,
 
 Task<Status> MigrationManager::PruneRecords(Operation& operation) {
   const KeyRange range = kMigratedFiles.GetRange(next_pruned_id_, kPrunedKeyCount);
-  SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(operation.store(), range));
+  SF_CO_ASSIGN_OR_RETURN(const auto pruned, co_await pager_.ReadPage(operation.store(), range));
+  const RangeResult& page = pruned.ranges[0];
   for (const KeyValue& entry : page.entries) {
     SF_CO_ASSIGN_OR_RETURN(const FileId copy, DecodeValue<FileId>(entry));
     const Transaction read{.reads = {{kFiles.GetKey(copy)}, {kMigratedFiles.GetKey(copy)}}};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/key_value/range_pager.h"
 #include "meta/namespace/directory_tree.h"
 #include "protocol/migration_messages.h"
 
@@ -22,6 +23,7 @@ class MigrationManager {
   Task<Status> PruneRecords(Operation& operation);
 
   DirectoryTree& tree_;
+  RangePager pager_;
   FileId next_pruned_id_ = 0;
 };
 

@@ -1,0 +1,50 @@
+#include "fuse/operations/listing_prefetch.h"
+
+#include "fuse/mount.h"
+#include "protocol/query_messages.h"
+
+namespace stripeflow::mount {
+namespace {
+
+Task<> LeaseSize(Shard& shard, FileHandle handle) {
+  const Result<EngineFilePtr> file = ClientEngine::OpenFile(handle);
+  if (!file.ok()) co_return;
+  const Result<LeasedSize> size =
+      co_await shard.link().engine().LeaseSize(*file, shard.loop().Now() + kReadLeaseTerm);
+  if (size.ok()) shard.mount().hints().listings().SaveSize(handle.id, *size);
+}
+
+// It runs on the namespace shard, so that the lookups fill the cache of that shard's service.
+Task<> PrefetchFiles(Shard& shard, FileId directory, std::vector<std::string> names) {
+  const TimePoint deadline = shard.loop().Now() + kReadLeaseTerm;
+  std::vector<Task<Result<FileInfo>>> lookups;
+  lookups.reserve(names.size());
+  for (std::string& name : names) {
+    const LookupRequest lookup{.path = {directory, std::move(name)}};
+    lookups.push_back(shard.link().meta().Call(lookup, deadline));
+  }
+  std::vector<Result<FileInfo>> files = co_await WhenAll(std::move(lookups));
+  Shard& target = shard.mount().GetShardInRotation();
+  target.Post([&target, files = std::move(files)] {
+    for (const Result<FileInfo>& file : files) {
+      if (file.ok() && file->type == FileType::kRegular)
+        target.RunUntilShutdown(LeaseSize(target, {file->id, file->layout}));
+    }
+  });
+}
+
+}  // namespace
+
+std::optional<LeasedSize> AdvanceListing(Shard& shard, pid_t thread_id, const FileInfo& file) {
+  ListingTable& listings = shard.mount().hints().listings();
+  std::vector<std::string> names = listings.RecordStat(thread_id, file, shard.loop().Now());
+  if (!names.empty()) {
+    Shard& target = shard.mount().GetNamespaceShard();
+    target.Post([&target, directory = file.parent, names = std::move(names)]() mutable {
+      target.RunUntilShutdown(PrefetchFiles(target, directory, std::move(names)));
+    });
+  }
+  return listings.TakeSize(file, shard.loop().Now());
+}
+
+}  // namespace stripeflow::mount
