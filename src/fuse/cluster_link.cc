@@ -26,7 +26,7 @@ ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& 
       session_(meta_, GetOwnProcessIdentity()),
       helpers_(loop, options.shard_count - 1),
       engine_(loop, network, meta_, {.secret = options.cluster_key},
-              {.read_ahead_size = 4 * kMiB,
+              {.read_ahead_size = 16 * kMiB,
                .read_ahead_cache_size = 64 * kMiB,
                .fence = std::move(fence)},
               &helpers_) {}

@@ -17,6 +17,17 @@ constexpr std::size_t kMaxLargeReaderCount = 2;
 // A reader of large calls waits for the first fetch, and the others arrive meanwhile.
 constexpr std::uint64_t kLargeFetchSize = 4 * kMiB;
 
+// Larger reads consume a window faster. Many files must share the cache.
+std::uint64_t GetMaxWindowSize(const EngineOptions& options, std::uint64_t read_size,
+                               std::size_t file_count) {
+  constexpr std::uint64_t kBaseSize = 4 * kMiB;
+  constexpr std::uint64_t kReadCount = 128;
+  const std::uint64_t cache_share =
+      options.read_ahead_cache_size / 4 / std::max<std::size_t>(file_count, 1);
+  return std::min(options.read_ahead_size,
+                  std::max(kBaseSize, std::min(kReadCount * read_size, cache_share)));
+}
+
 bool ShouldFetch(const ReadStream& stream, Extent extent) {
   return stream.read_count >= ReadStream::kMinReadCount || stream.call.end() > extent.end();
 }
@@ -61,7 +72,8 @@ void FetchForSmallCalls(ReadStream& stream, CachedFile& file, Extent extent,
 }  // namespace
 
 Task<bool> ReadAhead::Read(EngineFilePtr file, ReadExtent target, TimePoint deadline) {
-  const std::uint64_t max_window_size = engine_.servers.options().read_ahead_size;
+  const std::uint64_t max_window_size =
+      GetMaxWindowSize(engine_.servers.options(), target.data.size(), entries_.size());
   const std::uint64_t block_size = CachedFile::GetBlockExtent(file->handle.layout, 0).size;
   const Extent extent{target.offset, target.data.size()};
   if (max_window_size == 0 || extent.size == 0 || extent.offset > kMaxFileSize - extent.size) {
