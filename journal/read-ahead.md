@@ -106,6 +106,8 @@ The kernel's page cache with the lease as the attributes' timeout would need no 
 Under `run`, an ioctl copies up to 256 KiB of leased blocks into a shared buffer and returns their lifetime, which the library counts from the start of the ioctl. So a paused mount cannot extend it.
 An engine releases its leases before its own write, so the mount fills no window of a file that is open for writing, and revokes them at such an `open` and at a truncate.
 
+Reads of more than four blocks are [read ahead too](staged-writes.md#options-for-reads), if the mount knows their call.
+
 ## Under overload
 
 With 4,000 readers of 256 KiB on four servers whose queues were 10 s long, the servers sent 3.6 times the bytes that were used. A block was dropped 5 s after its fetch *began*, while its reader still waited for an
