@@ -75,6 +75,20 @@ TEST_F(SiteTest, AByteQuotaStopsGrowthButNotOverwritesOrOtherUsers) {
   WriteWholeFile(GetPath("other"), GenerateText(5 * kMiB, 2));
 }
 
+TEST_F(SiteTest, ALargeWriteStoresThePartThatFitsTheQuota) {
+  ChangeQuota({"set", "--user", "60001", "--bytes", "20MiB"});
+  const std::string text = GenerateText(40 * kMiB, 1);
+  const TestMount mount(cluster(), {"--async-io"});
+  const UserScope user(kUser);
+  for (const std::string& path : {GetPath("file"), mount.GetPath("file")}) {
+    const ssize_t size = ::write(OpenFile(path).get(), text.data(), text.size());
+    ASSERT_GE(size, std::ssize(text) / 4);
+    EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text.substr(0, size));
+    EXPECT_LE(size, 20 * kMiB);
+    fs::resize_file(path, 0);
+  }
+}
+
 TEST_F(SiteTest, AQuotaAppliesToTheFirstGrowthOnAMount) {
   {
     const UserScope user(kUser);

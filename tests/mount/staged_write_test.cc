@@ -20,6 +20,10 @@ constexpr std::size_t kCallSize = kUnitSize + 3 * kMiB;
 
 class StagedWriteTest : public MountFixture {
  protected:
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "the mount needs ptrace access to this process";
+    MountFixture::SetUp();
+  }
   Arguments GetClusterArguments() const override {
     return {"--servers", "2", "--redundancy", "none"};
   }
