@@ -34,6 +34,13 @@ old revision of the key.
 Under changes from many hosts, each service takes the lease at most once in 10 s and loses it at once. Those calls
 gain nothing, and one of them waits 25 ms.
 
+## Sharing
+
+With three services, two thirds of the mounts talked to one without the lease, so each of the four lookups of `ls -l` for a file went to etcd.
+A service that has made 16 uncached reads now rewrites the key as *shared*, if `last_mutation` has not changed for 50 ms. Every service that reads such a key may cache, and none may write.
+The change needs no wait, because it changes no name. The next writer revokes the key and waits 25 ms, and a service shares again after 1 s at the earliest.
+`specs/cache_lease.pml` models both kinds. [Listings](listings.md) has the numbers. While any job changes names more than 20 times a second, only the exclusive holder caches.
+
 ## Results
 
 With the lease, 1,000 files took 197 reads of etcd instead of 4.6 for each. Seconds for the `rm`, on an 8-core virtual machine with

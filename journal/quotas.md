@@ -19,7 +19,7 @@ The charge is the size, not the stored bytes. The mount knows it before the writ
 exact call, and an overwrite in place can never fail. With stored bytes, filling a hole would need a
 question to the server. Sparse files pay for their holes.
 
-The cost is a read of all file records for each count, limited to a fifth of the time. Sizes are cached. Writes change no record, so
+Counts take at most a fifth of the time. Sizes are cached. Writes change no record, so
 for each page of files every server is asked once when it last changed them.
 
 The first scan read open-ended pages of 256 records. etcd visits every key of a range to count it, whatever
@@ -32,6 +32,11 @@ the limit, which makes that quadratic. Pages now have 2,048 records and end wher
 | 2,048, bounded | about 100 | 2.55 s | 0.50 s and 0.46 s |
 
 The loads differ, so this does not show how much the change gains.
+
+Each count still read every file record. Now each transaction that changes one also rewrites a key for its range of 4,096 ids, once for a whole batch.
+A service reads all records at its first count, keeps those of the users whom it has been asked about, and then reads only the ranges whose key has changed.
+In `UsageCounterTest`, a count of 3,000 unchanged files reads no record. It was not timed. The keys are never deleted: about 60 bytes for each 4,096 ids ever used.
+An index by owner was rejected, because it adds an operation to every create and unlink, and needs a migration. etcd's filter by revision still loads every value.
 
 ## Hard links
 

@@ -69,7 +69,7 @@ All counted, none measured.
 | Restore of a backup that lacks an earlier restore | Up to 1.1 leases |
 | A failed-over shard before its rebuild | One etcd write a minute |
 | Start of an etcd member, after any rollback | A scan of its files up to the record |
-| The library opens an existing file for writing; `utimensat` of a closed file | One size query, for at most 250 ms |
+| The library opens an existing file for writing; `utimensat` and `futimens` | One size query, for at most 250 ms |
 | A write that finds a future time on a server | One more size mark |
 | The first write of an open file after a restart of its server; with incarnations above 1, also through an imported handle | One size query, for at most 250 ms |
 | A write after a size query from a faster clock, for a file in the same bucket | One size query and one lookup, for at most 250 ms |

@@ -10,6 +10,8 @@ namespace {
 using ClockStepTest = MountFixture;
 
 TEST_F(ClockStepTest, ChangesOfTheTimesTakeEffectAfterABackwardStep) {
+  const FileDescriptor open_file = OpenFile(GetPath("open-set"), O_WRONLY | O_CREAT);
+  WriteAt(open_file, 0, "old");
   const std::string offsets_path = cluster().GetScratchPath("clock-offsets");
   ClockOffsets& offsets = *GetValue(MapClockOffsets(offsets_path, /*creates=*/true));
   for (auto& offset_ns : offsets.offsets_ns) offset_ns = Duration(60min).count();
@@ -21,6 +23,7 @@ TEST_F(ClockStepTest, ChangesOfTheTimesTakeEffectAfterABackwardStep) {
   const TestMount fast_mount(cluster(), {});
   for (const char* name : {"written", "truncated", "set", "library-written", "library-set"})
     WriteWholeFile(fast_mount.GetPath(name), "old");
+  WriteAt(OpenFile(fast_mount.GetPath("open-set")), 0, "new");
   const std::time_t old_time = GetAttributes(fast_mount.GetPath("written")).st_mtime;
   ASSERT_GT(old_time, std::time(nullptr) + 1800);
   for (auto& offset_ns : offsets.offsets_ns) offset_ns = 0;
@@ -29,6 +32,7 @@ TEST_F(ClockStepTest, ChangesOfTheTimesTakeEffectAfterABackwardStep) {
   ASSERT_EQ(::truncate(GetPath("truncated").c_str(), 0), 0);
   const std::array<timespec, 2> times = {{{5, 0}, {5, 0}}};
   ASSERT_EQ(::utimensat(AT_FDCWD, GetPath("set").c_str(), times.data(), 0), 0);
+  ASSERT_EQ(::futimens(open_file.get(), times.data()), 0);
   const auto client = cluster().Connect();
   ASSERT_TRUE(IsOk(
       GetValue(client.Open("/library-written", {.can_write = true})).Write(0, AsBytes("new"))));
@@ -37,7 +41,7 @@ TEST_F(ClockStepTest, ChangesOfTheTimesTakeEffectAfterABackwardStep) {
     EXPECT_GT(GetAttributes(GetSecondPath(name)).st_mtime, old_time) << "name=" << name;
     EXPECT_GT(GetAttributes(GetSecondPath(name)).st_ctime, old_time) << "name=" << name;
   }
-  for (const char* name : {"set", "library-set"})
+  for (const char* name : {"set", "open-set", "library-set"})
     EXPECT_EQ(GetAttributes(GetSecondPath(name)).st_mtime, 5) << "name=" << name;
 }
 
