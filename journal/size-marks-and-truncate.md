@@ -73,7 +73,7 @@ Without parity, a write that touches two servers pays a second commit for its ma
 its version and end, so the home reports its latest mark in `WriteAck`, and the client omits its own.
 The report is taken after the whole batch, which includes the marks that other writers' flows carried.
 
-`specs/covered_marks.pml` verifies the rule (873,315 states). It fails if the version is ignored, if the
+[Commit records](commit-records.md) have since replaced the rule. Its model, `specs/covered_marks.pml` in release 0.4.0, verified the rule (873,315 states). It fails if the version is ignored, if the
 mark is another home's or is not yet flushed, and with parity, where the covering mark may lack its
 second copy. With parity the mark shares the parity's round, so omitting it would save no round anyway.
 

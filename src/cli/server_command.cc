@@ -150,8 +150,6 @@ class ServerCommand : public Command {
     const std::unique_ptr<SnapshotFile> snapshot_file =
         CreateSnapshotFile(loop, data_directory_, "membership");
     server_options_.snapshot_file = snapshot_file.get();
-    const auto peer_position_file = CreateSnapshotFile(loop, data_directory_, "peer_positions");
-    server_options_.peer_position_file = peer_position_file.get();
     while (true) {
       SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchView(loop, network));
       if (has_default_domain_) {

@@ -49,10 +49,9 @@ constexpr bool kIsNoneOf = (!std::is_same_v<Request, Exceptions> && ...);
 template <typename Request>
 constexpr bool kNeedsConfirmedEtcd =
     kIsNoneOf<Request, GetClusterViewRequest, GetRequestEpochRequest, RegisterRequest,
-              HeartbeatRequest, PublishPositionRequest, GetPositionPeersRequest,
-              GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest,
-              ApplyStagedReplacementsRequest, ReportMembershipRequest, GetMetadataSpaceRequest,
-              ReportLoadRequest, GetLoadRequest>;
+              HeartbeatRequest, PublishPositionRequest, GetFileEventsRequest, RenewSessionRequest,
+              AcceptRestoreRequest, ApplyStagedReplacementsRequest, ReportMembershipRequest,
+              GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest>;
 
 // The exceptions only read, or write what their sender repeats or the servers' snapshots protect.
 template <typename Request>
@@ -192,9 +191,7 @@ class RunningService final : public MetaService {
     });
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<PublishPositionRequest>("publish_position",
-                                  std::bind_front(PublishPosition, std::ref(runner_)));
-    Route<GetPositionPeersRequest>("get_position_peers",
-                                   std::bind_front(GetPositionPeers, std::ref(store_)));
+                                  std::bind_front(PublishPosition, std::ref(control_runner_)));
     Route<CheckNotRestoredRequest>("check_not_restored",
                                    std::bind_front(CheckNotRestored, std::ref(store_)));
     Route<AcceptRestoreRequest>("accept_restore",

@@ -61,7 +61,7 @@ inline constexpr Table kRevisionFloors{"/stripeflow/revision_floor/"};
 // Server id: the last Incarnation that its recorded disk had before a restore. The next
 // registration of a disk deletes it.
 inline constexpr Table kRestoredDisks{"/stripeflow/restored_disk/"};
-// Server id: PositionPeers.
+// Server id. Only formats up to 6 write it, and the server's next registration deletes it.
 inline constexpr Table kPositionPeers{"/stripeflow/position_peers/"};
 // File id of an original: ReplaceFileRequest. See StageReplacementRequest.
 inline constexpr Table kStagedReplacements{"/stripeflow/staged_replacement/"};

@@ -79,7 +79,7 @@ struct WriteRequest {
   std::optional<SizeMark> mark;
   // The client can store the chunks on other servers, so a slow server may answer Bypass.
   bool allows_bypass = false;
-  // Unless 0, it is logged like `mark`. For a write without parity that may send no MarkRequest.
+  // Unless 0, it is logged like `mark`.
   std::int64_t write_time_ns = 0;
   bool has_version = false;  // The fragments will not use the version of this flow's Ready.
   std::uint64_t end_offset = kMaxFileSize;  // See VersionRequest.
@@ -182,17 +182,14 @@ struct WriteAck {
   LogPosition position = 0;
   Revision truncate_revision = 0;
   LoadReport load;
-  // After fragments: a durable mark of their home. Without parity it replaces one that it
-  // dominates.
-  std::optional<SizeMark> latest_mark;
   // As of after the commit. Those that are younger than the write may have missed it.
   AppendHistory appends;
   // Other mounts' kernels may still have old bytes or an old size: see WaitForWatchersRequest.
   bool has_pending_notices = false;
   std::int64_t write_time_ns = 0;               // See FileState::GetWriteTime.
   std::optional<ReportedTimes> reported_times;  // If the request had a write time.
-  SF_FIELDS(position, truncate_revision, load, latest_mark, appends, has_pending_notices,
-            write_time_ns, reported_times)
+  SF_FIELDS(position, truncate_revision, load, appends, has_pending_notices, write_time_ns,
+            reported_times)
 };
 
 // Takes a write's version without a flow: for a handoff or an extension.
@@ -245,22 +242,6 @@ struct TruncateVersionRequest {
   std::optional<std::uint64_t> size;  // Unset in the second round.
   Revision expected_revision = 0;     // As in TruncateRequest.
   SF_FIELDS(file, write_hold_ms, size, expected_revision)
-};
-
-// One for each home, and a second one for the home of a write's last byte.
-inline constexpr std::size_t kMaxMarkCount = kMaxServerSetSize + 1;
-
-// Logs size marks. With parity they go to servers in two domains, and `dependencies`
-// names both, so that neither copy is acknowledged after the other's disk was replaced.
-struct MarkRequest {
-  static constexpr MessageType kType = 26;
-  using Reply = WriteAck;
-  FileId file = 0;
-  std::vector<SizeMark> marks;  // From 1 to kMaxMarkCount.
-  std::vector<Dependency> dependencies;
-  Revision domain_revision = 0;    // See Placement::revision. Only with `dependencies`.
-  std::int64_t write_time_ns = 0;  // By the writer's clock. Logged with the marks, unless 0.
-  SF_FIELDS(file, marks, dependencies, domain_revision, write_time_ns)
 };
 
 struct FragmentLocation {

@@ -86,17 +86,34 @@ struct RedundancyContext {
   template <typename Component, typename Request>
   void HandleCalls(Component& component,
                    Task<Result<typename Request::Reply>> (Component::*method)(Request)) {
-    service.HandleCalls<Request>([&component, method](CallContext&, Request request) {
-      return (component.*method)(std::move(request));
+    service.HandleCalls<Request>([this, &component, method](CallContext&, Request request) {
+      return RunHandler<Request>((component.*method)(std::move(request)));
     });
   }
   template <typename Component, typename Request>
   void HandleCalls(Component& component,
                    Task<Result<typename Request::Reply>> (Component::*method)(CallContext&,
                                                                               Request)) {
-    service.HandleCalls<Request>([&component, method](CallContext& call, Request request) {
-      return (component.*method)(call, std::move(request));
+    service.HandleCalls<Request>([this, &component, method](CallContext& call, Request request) {
+      return RunHandler<Request>((component.*method)(call, std::move(request)));
     });
+  }
+  Task<Status> WaitUntilPublished() const {
+    return host.WaitUntilPublished(loop.Now() + kPublicationTimeout);
+  }
+
+ private:
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> RunHandler(Task<Result<Reply>> handler) const {
+    return kAwaitsPublication<Request> ? ReplyAfterPublication(std::move(handler))
+                                       : std::move(handler);
+  }
+  // An error such as ENOENT describes the disk too.
+  template <typename Reply>
+  Task<Result<Reply>> ReplyAfterPublication(Task<Result<Reply>> handler) const {
+    Result<Reply> reply = co_await handler;
+    SF_CO_RETURN_IF_ERROR(co_await WaitUntilPublished());
+    co_return reply;
   }
 };
 

@@ -7,6 +7,9 @@
 
 namespace stripeflow {
 
+// Bounds the number of replies that wait while a position cannot be published.
+inline constexpr Duration kPublicationTimeout = 10s;
+
 // What the redundancy module needs from the server that contains it.
 class RedundancyHost {
  public:
@@ -25,6 +28,8 @@ class RedundancyHost {
   virtual Task<Status> SyncFileEvents() = 0;
   // The same, unless the events up to `revision` are applied already.
   virtual Task<Status> WaitForFileEvents(Revision revision) = 0;
+  // Waits until no rollback of the committed records can go undetected, or returns kRetryError.
+  virtual Task<Status> WaitUntilPublished(TimePoint deadline) = 0;
   // Ends the PendingRepair at the metadata service, and publishes the current log position with it.
   virtual Task<Status> FinishRepair() = 0;
 };

@@ -90,7 +90,7 @@ RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service&
                                      RedundancyOptions options, const ClusterView& view)
     // NOLINTNEXTLINE(modernize-make-unique): it cannot initialize an aggregate in place.
     : components_(new Components{{loop, service, store, meta, host, options, view.settings,
-                                  PeerTable(loop, network, options.cluster_key, view),
+                                  PeerTable(loop, network, options.cluster_key, view, &host),
                                   LayoutCache(meta), Throttle(loop), RecentRanges(store)}}) {}
 
 RedundancyManager::~RedundancyManager() = default;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/membership/acting_store.h"
+#include "server/membership/position_publisher.h"
 
 #include "store/log/commit_record.h"
 
@@ -42,6 +43,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
     : loop_(dependencies.meta.loop()),
       store_(dependencies.store),
       membership_(dependencies.membership),
+      publisher_(dependencies.publisher),
       events_(dependencies.events),
       existence_(dependencies.meta, store_, events_),
       versions_(loop_, registration.incarnation, store_.GetVariable(Variable::kVersionFloor),
@@ -66,6 +68,9 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                size_watches_,
                redundancy_,
                dependencies.health,
+               membership_,
+               publisher_,
+               dependencies.peer_positions,
                options.server_id,
                options.IsActing(),
                registration.view.settings.chunk_size},
@@ -80,6 +85,10 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
 
 DataPath::~DataPath() {
   if (auto* store = dynamic_cast<ActingStore*>(&store_)) store->SetHost(nullptr);
+}
+
+Task<Status> DataPath::WaitUntilPublished(TimePoint deadline) {
+  return publisher_.WaitUntilPublished(deadline);
 }
 
 void DataPath::RegisterSharedHandlers(Service& service) {

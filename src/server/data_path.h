@@ -21,6 +21,8 @@ class DataPath final : private RedundancyHost {
     Membership& membership;
     FileEventApplier& events;
     HealthMonitor& health;
+    PositionPublisher& publisher;
+    PeerPositionTable& peer_positions;
   };
 
   // Registers the handlers of every data message and starts the background work.
@@ -54,6 +56,7 @@ class DataPath final : private RedundancyHost {
   Task<Status> WaitForFileEvents(Revision revision) override {
     return events_.WaitForRevision(revision);
   }
+  Task<Status> WaitUntilPublished(TimePoint deadline) override;
   Task<Status> FinishRepair() override { return membership_.FinishRepair(); }
 
   void RegisterSharedHandlers(Service& service);
@@ -62,6 +65,7 @@ class DataPath final : private RedundancyHost {
   EventLoop& loop_;
   Store& store_;
   Membership& membership_;
+  PositionPublisher& publisher_;
   FileEventApplier& events_;
   ExistenceChecker existence_;
   VersionAuthority versions_;

@@ -1,6 +1,12 @@
 #include "server/server_context.h"
 
+#include "server/membership/position_publisher.h"
+
 namespace stripeflow {
+
+Task<Status> ServerContext::WaitUntilPublished() const {
+  return publisher.WaitUntilPublished(loop.Now() + kPublicationTimeout);
+}
 
 Task<Status> ServerContext::WaitUntilCaughtUp(FileId file, Duration timeout) const {
   return redundancy.WaitUntilCaughtUp(file, loop.Now() + timeout);

@@ -16,6 +16,10 @@
 
 namespace stripeflow {
 
+class Membership;
+class PeerPositionTable;
+class PositionPublisher;
+
 // What the request handlers of one registered server share.
 struct ServerContext {
   EventLoop& loop;
@@ -32,12 +36,17 @@ struct ServerContext {
   SizeWatchTable& size_watches;
   RedundancyManager& redundancy;
   HealthMonitor& health;
+  const Membership& membership;
+  PositionPublisher& publisher;
+  PeerPositionTable& peer_positions;
   ServerId server_id = 0;
   bool is_acting = false;  // See ServerOptions::acting_owner.
   std::size_t chunk_size = 0;
 
   // Returns kRetryError unless the disk is known to be current for `file` within `timeout` (I11).
   Task<Status> WaitUntilCaughtUp(FileId file, Duration timeout) const;
+  // See PositionPublisher.
+  Task<Status> WaitUntilPublished() const;
   // A copy may have replaced a sealed file, and have newer bytes.
   bool NeedsExistenceCheck(FileId file, const FileState& state) const {
     return state.migration.IsSealed() || existence.NeedsCheck(file);

@@ -63,9 +63,10 @@ struct ServerOptions {
   std::string lock_id;
   // The latest that this process knows; EtcdPositionKeeper updates it.
   std::shared_ptr<const EtcdChange> last_etcd_change = std::make_shared<EtcdChange>();
-  // Required, except for an acting owner. They must outlive the server.
+  // Required, except for an acting owner. It must outlive the server.
   SnapshotFile* snapshot_file = nullptr;
-  SnapshotFile* peer_position_file = nullptr;
+  // Only tests clear it, to exercise the catch-up after a rollback that no peer reveals.
+  bool queries_peer_positions = true;
   // Only reported in ServerStatus; the endpoint itself is a MetricsEndpoint.
   std::string metrics_address;
   // Further connections are closed at once.

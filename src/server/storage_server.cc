@@ -10,6 +10,7 @@
 #include "server/health/return_delay.h"
 #include "server/membership/acting_owners.h"
 #include "server/membership/failover_witnesses.h"
+#include "server/membership/peer_position_table.h"
 #include "server/membership/peer_positions.h"
 #include "server/membership/position_publisher.h"
 #include "server/membership/registration.h"
@@ -138,7 +139,6 @@ class StorageServer::Implementation {
                            [this](const SessionPtr& session, const Frame& frame) {
                              session->SendReply(frame.stream_id, GetMetrics().status);
                            });
-    if (!options_.IsActing()) peer_positions_.emplace(loop_, *options_.peer_position_file);
     service_->HandleCalls<PeerPositionRequest>(
         [this](CallContext&, PeerPositionRequest request) { return HandlePeerPosition(request); });
     service_->HandleCalls<RefreshViewRequest>(
@@ -151,12 +151,8 @@ class StorageServer::Implementation {
   }
 
   Task<Result<PeerPositionReply>> HandlePeerPosition(PeerPositionRequest request) {
-    if (!peer_positions_) co_return MakeNoDiskError(options_.server_id);
-    SF_CO_ASSIGN_OR_RETURN(PeerPositionReply reply,
-                           co_await peer_positions_->HandleRequest(request));
-    reply.disk_id = store_.GetIdentity().value_or(StoreIdentity()).disk_id;
-    reply.disk_incarnation = store_.GetLastIncarnation();
-    co_return reply;
+    if (options_.IsActing()) co_return MakeNoDiskError(options_.server_id);
+    co_return peer_positions_.HandleQuery(request);
   }
 
   Task<Result<EmptyReply>> RefreshView() {
@@ -186,9 +182,7 @@ class StorageServer::Implementation {
     });
     membership_.emplace(*meta_, store_, *events_, snapshots_ ? &*snapshots_ : nullptr, options_,
                         registration, [this](const ClusterView& view) { HandleView(view); });
-    if (!options_.IsActing()) {
-      publisher_.emplace(*meta_, network_, store_, *membership_, options_, incarnation_);
-    }
+    publisher_.emplace(*meta_, network_, store_, *membership_, options_, incarnation_);
     deletion_relay_.emplace(*meta_, network_, *service_, *membership_, *events_, options_);
     health_.emplace(loop_, network_, store_, registration.view, MakeHealthOptions());
     HandleView(registration.view);
@@ -202,7 +196,6 @@ class StorageServer::Implementation {
                   return options_.absence_count != 0 && data_path_ && !data_path_->IsCaughtUp();
                 },
             .is_refusing = [this] { return service_ && !service_->GetRecentRefusal().ok(); },
-            .is_publishing = [this] { return publisher_ && publisher_->is_pending(); },
             .lacks_space_for_catch_up =
                 [this] { return data_path_ && data_path_->LacksSpaceForCatchUp(); },
             .on_sample = [this] { ReleaseShardIfUnhealthy(); }};
@@ -251,8 +244,8 @@ class StorageServer::Implementation {
     }
   }
 
-  // Releases the lease, if the server still has it, and waits until it is fit to return. The
-  // published position covers every acknowledged record, so the store need not be closed.
+  // Releases the lease, if the server still has it, and waits until it is fit to return. Every
+  // acknowledged record is flushed, so the store need not be closed.
   Task<Status> Withdraw(Status reason) {
     spdlog::warn("server {}: gives up its shard: {}", options_.server_id, reason.message());
     std::ignore = co_await membership_->ShutDown(/*is_unfit=*/true);
@@ -300,7 +293,7 @@ class StorageServer::Implementation {
       co_await snapshots_->WaitUntilSaved(membership_->view().revision);
     }
     data_path_.emplace(DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_,
-                                              *events_, *health_},
+                                              *events_, *health_, *publisher_, peer_positions_},
                        options_, registration, std::move(pool));
     service_->SetIdentity({options_.server_id, incarnation_});
     health_->StartServing();
@@ -358,7 +351,7 @@ class StorageServer::Implementation {
   std::optional<Membership> membership_;
   std::optional<PositionPublisher> publisher_;
   std::optional<DeletionRelay> deletion_relay_;
-  std::optional<PeerPositionTable> peer_positions_;
+  PeerPositionTable peer_positions_{store_, options_.server_id};
   std::optional<HealthMonitor> health_;
   std::optional<DataPath> data_path_;
   std::unique_ptr<Service> service_;

@@ -153,12 +153,6 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     if (!failure_.ok()) ReportFailure();
   }
 
-  void SetFlushHandler(Function<void(LogPosition)> handler) override {
-    on_flush_ = std::move(handler);
-    AllowCommits(on_flush_ ? superblock_.superblock().flushed_position : IndexCommitter::kNoLimit);
-  }
-  void AllowCommits(LogPosition position) override { committer_.SetPositionLimit(position); }
-
   LogPosition GetPosition() const override { return committer_.position(); }
   std::uint64_t GetVariable(Variable variable) const override {
     return committer_.GetVariable(variable);
@@ -445,7 +439,6 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     const LogPosition position = flushed.batches.back().header.position();
     committer_.Enqueue(std::move(flushed));
     superblock_.RecordProgress(position);
-    if (on_flush_) on_flush_(position);
   }
 
   void HandleSpaceDemand() override { space_.Update(); }
@@ -490,7 +483,6 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   Status failure_;
   int reported_code_ = EIO;
   Function<void(const Status&)> on_failure_;
-  Function<void(LogPosition)> on_flush_;
 
   std::deque<PendingAppend> unadmitted_;
   std::uint64_t reserved_size_ = 0;

@@ -46,8 +46,6 @@ struct Commit {
   // Of the record's file.
   Revision truncate_revision = 0;
   bool is_sealed = false;
-  // For a fragment: the latest size mark of its home that is durable with it.
-  std::optional<SizeMark> latest_mark;
   std::int64_t write_time_ns = 0;  // See FileState::GetWriteTime.
 };
 
@@ -190,11 +188,6 @@ class Store {
   // Called once, after a failed write or flush or an index error. Every later append fails. After
   // kIndexDamagedError or kIndexFullError, opening the data directory again repairs the store.
   virtual void SetFailureHandler(Function<void(const Status&)> handler) = 0;
-  // `handler` gets the position of each flush, whose batches then wait for AllowCommits. A null
-  // handler ends that.
-  virtual void SetFlushHandler(Function<void(LogPosition)> /*handler*/) {}
-  // Lets the batches up to `position` commit.
-  virtual void AllowCommits(LogPosition /*position*/) {}
 
   // The position of the latest committed batch; 0 for an empty disk.
   virtual LogPosition GetPosition() const = 0;

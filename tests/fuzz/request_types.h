@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "protocol/buffered_write_messages.h"
+#include "protocol/commit_messages.h"
 #include "protocol/confirmation_messages.h"
 #include "protocol/data_messages.h"
 #include "protocol/log_position_messages.h"
@@ -30,40 +31,40 @@
 namespace stripeflow::fuzz {
 
 // Every message that a storage server accepts.
-using ServerRequests =
-    std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, SizeBatchRequest,
-               ChangeRequest, SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest,
-               StatusRequest, ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest,
-               ReconcileRequest, OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest,
-               BuildGroupRequest, FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
-               ListStoredFilesRequest, UpdateMigrationRequest, ListMigrationsRequest, DamageRequest,
-               DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
-               PinRequest, PeerPositionRequest, RefreshViewRequest, RunPassRequest, PurgeRequest,
-               PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest, StoreCopyRequest,
-               MergeStateRequest, RelocateRequest, ReachabilityRequest, RelayRequest,
-               ObsoleteRequest, ReplicateMarksRequest, ConfirmFragments, FindGroupRequest,
-               LastVersionRequest, MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize,
-               WatchPages, SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest,
-               BufferedVersionRequest, ReleaseBufferedVersionRequest>;
+using ServerRequests = std::tuple<
+    WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
+    TruncateVersionRequest, CommitRequest, LocationRequest, SizeRequest, SizeBatchRequest,
+    ChangeRequest, SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest,
+    StatusRequest, ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
+    OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
+    FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest, ListStoredFilesRequest,
+    UpdateMigrationRequest, ListMigrationsRequest, DamageRequest, DigestRequest, FileDigestsRequest,
+    FindProtectedRequest, ExtendWindowRequest, PinRequest, PeerPositionRequest, RefreshViewRequest,
+    RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest,
+    StoreCopyRequest, MergeStateRequest, RelocateRequest, ReachabilityRequest, RelayRequest,
+    ObsoleteRequest, ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, LastVersionRequest,
+    MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
+    AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest,
+    ReleaseBufferedVersionRequest>;
 
 // Every message that a metadata service accepts.
-using MetaRequests = std::tuple<
-    LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RenameRequest,
-    ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest, ReadDirectoryRequest,
-    ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest,
-    ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
-    ListSilentSessionsRequest, SetLockRequest, TestLockRequest, GetClusterViewRequest,
-    RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
-    ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest, AcceptRestoreRequest,
-    GetMembershipSnapshotRequest, ReportMembershipRequest, WaitForSnapshotsRequest,
-    ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
-    ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
-    ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
-    ApplyStagedReplacementsRequest, StageReplacementRequest, GetPositionPeersRequest,
-    ReportUnreachableRequest, PublishPositionRequest, ExchangeEtcdPositionRequest,
-    UpdateWitnessesRequest, AllowUnlistedCopiesRequest, GetRequestEpochRequest,
-    TruncateStateRequest, AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest>;
+using MetaRequests =
+    std::tuple<LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RenameRequest,
+               ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest, ReadDirectoryRequest,
+               ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest,
+               ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest,
+               CloseSessionRequest, ListSilentSessionsRequest, SetLockRequest, TestLockRequest,
+               GetClusterViewRequest, RegisterRequest, GetFileEventsRequest, HeartbeatRequest,
+               ShutDownRequest, SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest,
+               DeleteUnknownFileRequest, AcceptRestoreRequest, GetMembershipSnapshotRequest,
+               ReportMembershipRequest, WaitForSnapshotsRequest, ReleaseRetainedFilesRequest,
+               GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest,
+               FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
+               ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
+               ApplyStagedReplacementsRequest, StageReplacementRequest, ReportUnreachableRequest,
+               PublishPositionRequest, ExchangeEtcdPositionRequest, UpdateWitnessesRequest,
+               AllowUnlistedCopiesRequest, GetRequestEpochRequest, TruncateStateRequest,
+               AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

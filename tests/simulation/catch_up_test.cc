@@ -91,6 +91,7 @@ void RepairPeerDuringScanAfterReturn(Scenario& scenario, TrackedFile& file,
   first_peer.ReplaceDrive({});
   first_peer.Start();
   ASSERT_TRUE(wait_for_state(first_peer, ServerState::kCatchingUp));
+  home.SkipNextPositionQuery();  // It would wait for one of the two peers.
   home.Start();
   ASSERT_TRUE(wait_for_state(home, ServerState::kCatchingUp));
   scenario.RunFor(5s);

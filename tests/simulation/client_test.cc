@@ -38,19 +38,10 @@ TEST(ClientTest, SizeQueryMissesOneServerButNotTwo) {
   EXPECT_EQ(scenario.Run(scenario.client(1).GetSize(file, 1s)).status().code(), ETIMEDOUT);
 }
 
-TEST(ClientTest, WriteBelowADurableMarkTakesOneCommit) {
-  Scenario scenario(
-      {.redundancy = Redundancy::kNone, .drive = {.min_latency = 5ms, .max_latency = 5ms}});
+TEST(ClientTest, AWriteBelowATruncatedMarkSetsTheSize) {
+  Scenario scenario({.redundancy = Redundancy::kNone});
   TrackedFile& file = scenario.CreateFile();
-  const auto measure_write = [&](std::uint64_t offset, std::size_t client_index) {
-    return scenario.MeasureTime([&] {
-      scenario.Write(file, {offset, 2 * kStripeSize}, client_index);
-    });
-  };
-  const Duration extending_time = measure_write(4 * kStripeSize, 1);
-  EXPECT_LT(measure_write(0, 0) / 1us, extending_time * 6 / 10 / 1us);
-
-  // The earlier mark no longer counts.
+  scenario.Write(file, {4 * kStripeSize, 2 * kStripeSize}, 1);
   SF_EXPECT_OK(scenario.Run(scenario.client(1).Truncate(file, 1, kLongTimeout)));
   scenario.Write(file, {0, 2 * kStripeSize});
   EXPECT_EQ(scenario.GetSize(file, 1), 2 * kStripeSize);

@@ -222,13 +222,13 @@ TEST_F(DamageMarkTest, DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt) {
   EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1));
 }
 
-TEST_F(DamageMarkTest, RebuildAfterTheLossOfBothSizeMarksKeepsTheSizeAnErrorAndTheOtherBytes) {
+TEST_F(DamageMarkTest, RebuildAfterTheLossOfAllSizeMarksKeepsTheSizeAnErrorAndTheOtherBytes) {
   Start(/*rebuild_delay=*/0s);
   std::vector<ServerId> mark_holders;
   std::vector<ServerId> other_servers;
   for (const ServerId id : file_->handle.layout.servers)
     (HasSizeMark(id) ? mark_holders : other_servers).push_back(id);
-  ASSERT_EQ(mark_holders.size(), 2);
+  ASSERT_EQ(mark_holders.size(), 3);
   EmptyAndRepairDisks(mark_holders);
   RebuildShard(other_servers.front());
   EXPECT_EQ(scenario_->Run(scenario_->client(1).GetSize(*file_, kLongTimeout)).status().code(),

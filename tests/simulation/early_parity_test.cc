@@ -11,12 +11,7 @@ constexpr Extent kExtent{0, 3 * kStripeSize};
 
 class EarlyParityTest : public testing::Test {
  protected:
-  // Without `has_meta_delay`, the round trips that publish the log positions take no time.
-  explicit EarlyParityTest(bool has_meta_delay = false) {
-    for (const auto& meta : scenario_.metas()) {
-      meta->etcd_options().max_latency = 10us;
-      if (!has_meta_delay) scenario_.fabric().DisableDelay(meta->host());
-    }
+  EarlyParityTest() {
     // These connect to every server, and sample the latencies.
     scenario_.Write(file_, {0, kServerCount * kStripeSize});
     for (int index = 0; index < 30; ++index) scenario_.Write(file_, kExtent);
@@ -66,18 +61,6 @@ TEST_F(EarlyParityTest, ACreditThatPrecedesTheDataIsReturnedAtOnce) {
   EXPECT_EQ(scenario_.client().statistics().parity_byte_count, parity_size);
   home.SetPaused(false);
   SF_EXPECT_OK(scenario_.Wait(write));
-  SF_EXPECT_OK(AuditProtection(scenario_));
-}
-
-class PositionPublicationCostTest : public EarlyParityTest {
- protected:
-  PositionPublicationCostTest() : EarlyParityTest(/*has_meta_delay=*/true) {}
-};
-
-// The data, the parity and the size mark commit in sequence.
-TEST_F(PositionPublicationCostTest, EachCommitOfAWriteAddsAtMostOneRoundTrip) {
-  constexpr int kCommitCount = 3;
-  EXPECT_LT(MeasureMeanWriteTime() / 1us, kRoundTripTime * (5 + kCommitCount) / 1us);
   SF_EXPECT_OK(AuditProtection(scenario_));
 }
 

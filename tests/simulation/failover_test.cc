@@ -724,11 +724,15 @@ TEST_F(FailoverTest, SurvivorsAnswerAfterAPowerLossThatOneServerDoesNotSurvive) 
 
 TEST_F(FailoverTest, SurvivorsAnswerForTheirOwnBytesWhileTwoServersStayDown) {
   Start(kNeverRebuilds);
-  // The third unit's home gets the size mark.
   scenario_->Write(*file_, {102 * kStripeSize, 1});
   for (const auto& server : scenario_->servers()) server->CutPower();
   for (std::uint64_t index = 2; index < config_.server_count; ++index) {
     scenario_->GetHome(*file_, index * kStripeSize).Start();
+  }
+  // Only the two may know that a survivor's disk was rolled back, until an operator gives them up.
+  for (std::uint64_t index = 0; index < 2; ++index) {
+    const SetDrainingRequest request{scenario_->GetHome(*file_, index * kStripeSize).id()};
+    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
   }
   EXPECT_EQ(scenario_->Read(*file_, {2 * kStripeSize, 3 * kStripeSize}).size(), 3 * kStripeSize);
 }
@@ -785,7 +789,7 @@ TEST_F(FailoverTest, ServerThatIsRestartedAfterEachFailedStartFailsOver) {
 TEST_F(FailoverTest, CreateWaitsBrieflyForTheOtherServersOfAStartingCluster) {
   Start(kNeverRebuilds);
   for (const std::uint32_t started_count : {config_.server_count, 3U}) {
-    for (const auto& server : scenario_->servers()) server->CutPower();
+    for (const auto& server : scenario_->servers()) server->RequestStop();
     scenario_->RunFor(20s);
     const auto create = scenario_->Start(
         scenario_->client().Create(fmt::format("/{}", started_count), kStripeSize, 0, 20s));

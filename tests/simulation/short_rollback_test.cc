@@ -1,4 +1,3 @@
-#include "protocol/log_position_messages.h"
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
 
@@ -41,12 +40,12 @@ void ExpectRefusalOncePeerStarts(Scenario& scenario, ServerNode& server, ServerN
   EXPECT_EQ(server.exit_status().value_or(Status()).code(), EMEDIUMTYPE);
 }
 
-void PartitionFromPositionPeers(Scenario& scenario, ServerNode& server) {
-  const auto record =
-      scenario.ReadEtcdValue<PositionPeers>(meta::kPositionPeers.GetKey(server.id()));
-  ASSERT_EQ(record.peers.size(), 2);
-  for (const PositionPeer& peer : record.peers) {
-    scenario.fabric().Partition(server.host(), scenario.servers()[peer.server]->host());
+// Only a server of its own domain can then relay its requests.
+void PartitionFromOtherDomains(Scenario& scenario, ServerNode& server) {
+  const std::vector<ServerId> domain = scenario.ListDomain(server.id());
+  for (const auto& peer : scenario.servers()) {
+    if (std::ranges::count(domain, peer->id()) == 0)
+      scenario.fabric().Partition(server.host(), peer->host());
   }
 }
 
@@ -112,7 +111,7 @@ TEST(ShortRollbackTest, ARelayedQueryConfirmsACurrentDisk) {
     Scenario scenario({.server_count = 6, .domain_count = 3, .redundancy = redundancy});
     TrackedFile& file = CreateIdleFile(scenario);
     ServerNode& home = scenario.GetHome(file, 0);
-    PartitionFromPositionPeers(scenario, home);
+    PartitionFromOtherDomains(scenario, home);
     home.Kill();
     home.Start();
     ASSERT_TRUE(scenario.RunUntilHealthy());
@@ -130,34 +129,21 @@ TEST(ShortRollbackTest, ARelayedQueryDetectsARollbackAfterAMetadataOutage) {
   scenario.metas()[0]->Kill();
   ServerNode& home = RollBackOverwrite(scenario, file);
   scenario.metas()[0]->Start();
-  PartitionFromPositionPeers(scenario, home);
+  PartitionFromOtherDomains(scenario, home);
   ExpectRefusedStart(scenario, home);
 }
 
 // The replacement cannot register before the crashed server is live.
-TEST(ShortRollbackTest, APeerThatRestartsWhileItIsChosenConfirmsTheDiskBesideALostOne) {
+TEST(ShortRollbackTest, APeerThatHasRestartedConfirmsTheDiskBesideALostOne) {
   Scenario scenario(
       {.server_count = 4, .meta_count = 1, .lease_duration = 10s, .has_failover = false});
   TrackedFile& file = CreateIdleFile(scenario);
   ServerNode& server = *scenario.servers()[0];
-  const std::string meta_host = scenario.metas()[0]->host();
-  const auto get_peers_revision = [&] {
-    return scenario.ReadEtcdValue<PositionPeers>(meta::kPositionPeers.GetKey(0)).view_revision;
-  };
-  const Revision initial_revision = get_peers_revision();
-
-  // Delays the view without server 3 until server 2 has another incarnation.
   scenario.servers()[3]->Kill();
-  scenario.RunFor(20ms);
-  scenario.fabric().HoldBytes(meta_host, server.host());
   scenario.RunFor(2 * kHeartbeatInterval);
   scenario.servers()[2]->Kill();
   scenario.servers()[2]->Start();
   scenario.RunFor(2 * kHeartbeatInterval);
-  ASSERT_EQ(get_peers_revision(), initial_revision);
-  scenario.fabric().ReleaseBytes(meta_host, server.host());
-  ASSERT_TRUE(
-      scenario.simulator.RunUntil([&] { return get_peers_revision() != initial_revision; }));
 
   server.Kill();
   scenario.servers()[1]->CutPower();
@@ -176,10 +162,7 @@ TEST(ShortRollbackTest, APeerWhoseLeaseHasExpiredConfirmsNoWrite) {
   scenario.RunFor(5 * scenario.config.lease_duration);
   scenario.metas()[0]->Kill();
   peer.Start();
-  const Store& store = *scenario.GetHome(file, 0).store();
-  const LogPosition position = store.GetPosition();
   EXPECT_EQ(GetStatus(scenario.Run(scenario.client().Write(file, {kUnit}, 5s))).code(), ETIMEDOUT);
-  EXPECT_EQ(store.GetPosition(), position);
 }
 
 TEST(ShortRollbackTest, AnAcceptedLossEndsTheWaitForThePeers) {
@@ -216,7 +199,8 @@ TEST(ShortRollbackTest, APeerThatAWriteHasSkippedDoesNotConfirmTheDiskAlone) {
   ServerNode& home = RollBackOverwrite(scenario, file);
   for (const auto& server : scenario.servers()) server->CutPower();
   scenario.metas()[0]->Start();
-  skipped_peer.Start();
+  // Two domains stay absent at first, and one of them for good.
+  for (const std::uint64_t index : {1, 4, 5}) scenario.GetHome(file, index * kStripeSize).Start();
   ExpectRefusalOncePeerStarts(scenario, home, scenario.GetHome(file, 2 * kStripeSize));
 }
 

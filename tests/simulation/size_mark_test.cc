@@ -1,3 +1,4 @@
+#include "protocol/commit_messages.h"
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
 
@@ -14,10 +15,10 @@ class UnreplicatedMarkTest : public testing::Test {
     scenario_.RunFor(5s);
     const VersionRequest version_request{file_.id()};
     const VersionGrant grant = *CallHome(version_request);
-    const MarkRequest request{.file = file_.id(),
-                              .marks = {{home_.id(), grant.mark_version, kWriteEnd}},
-                              .dependencies = {{home_.id(), 1}, {mirror_.id(), 1}},
-                              .domain_revision = scenario_.GetView().domain_revision};
+    const CommitRequest request{.file = file_.id(),
+                                .marks = {{home_.id(), grant.mark_version, kWriteEnd}},
+                                .dependencies = {{home_.id(), 1}, {mirror_.id(), 1}},
+                                .domain_revision = scenario_.GetView().domain_revision};
     file_.oracle.AddMutation({.type = Mutation::Type::kExtend, .size = kWriteEnd});
     SF_EXPECT_OK(CallHome(request));
   }

@@ -26,7 +26,6 @@ struct DriveContents {
   IndexContents index;
   std::uint64_t allocated_size = 0;
   std::string membership_snapshot;
-  std::string peer_positions;
 };
 
 // The parts of a data directory that an incomplete restore takes from another copy.

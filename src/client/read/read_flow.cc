@@ -27,6 +27,7 @@ class ReadFlow final : public ClientFlow {
     share_.pieces.clear();
     share_.referrals.clear();
     const Semaphore::Permit permit = co_await link().AcquireFlowPermit(FlowKind::kRead);
+    slice_.call.engine().write_confirmer.SendConfirmations(link().id());
     ReadRequest message{.extents = share_.extents,
                         .prefers_referrals = mode == ReadMode::kReferrals,
                         .allows_bypass = mode == ReadMode::kDirectUnlessSlow,

@@ -7,7 +7,7 @@
 #include "client/size/reported_sizes.h"
 #include "client/size/size_watcher.h"
 #include "client/size/truncate_versions.h"
-#include "client/write/mark_writer.h"
+#include "client/write/commit_writer.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/placement.h"
 #include "protocol/query_messages.h"

@@ -27,7 +27,7 @@ std::optional<TimePoint> PlanEarlyParityRequests(const WriteSlice& slice) {
   const EngineContext& engine = slice.call.engine();
   const Duration lead_time = engine.parity_handshake_latency.mean() -
                              engine.parity_handshake_latency.deviation() -
-                             engine.data_latency.deviation();
+                             2 * engine.data_latency.deviation();
   if (lead_time < kMinLeadTime) return std::nullopt;
   return slice.start_time + engine.data_latency.mean() - lead_time;
 }

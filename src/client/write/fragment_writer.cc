@@ -28,8 +28,6 @@ class FragmentFlow final : public WriteFlow {
     if (share_ != nullptr && share_->mark_end) {
       message.mark = {share_->home, share_->grant.value_or(VersionGrant()).mark_version,
                       *share_->mark_end};
-    }
-    if (share_ != nullptr && share_->logs_write_time) {
       message.write_time_ns = call().IssueFileTime();
     }
     return Transfer(message, slice_.start_time);
@@ -81,7 +79,6 @@ Task<Status> WriteToHomeDisk(WriteSlice& slice, std::span<PendingFragment> fragm
     fragment.member.home_position = ack.position;
     fragment.member.delegate.reset();
   }
-  if (share != nullptr) share->durable_mark = ack.latest_mark;
   co_return Status();
 }
 
@@ -119,6 +116,7 @@ Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragmen
   SF_CO_ASSIGN_OR_RETURN(const WriteAck ack,
                          co_await SendFragments(slice, request, fragments, nullptr, allows_bypass));
   fragment.member.delegate = Dependency{delegate, GetIncarnation(ack.position)};
+  fragment.delegate_position = ack.position;
   co_return Status();
 }
 

@@ -54,13 +54,27 @@ class ParityFlow final : public WriteFlow {
   TimePoint request_time_;
 };
 
+// The parity is of use only with all members, which may belong to other writes.
+void RecordGroupPositions(const PendingGroup& group, ServerPosition holder) {
+  const auto positions = std::make_shared<std::vector<ServerPosition>>();
+  positions->reserve(group.fragments.size() + 1);
+  positions->push_back(holder);
+  for (PendingFragment* fragment : group.fragments) {
+    fragment->AppendPositions(*positions);
+    fragment->group_positions = positions;
+  }
+}
+
 Task<Status> SendParity(WriteSlice& slice, PendingGroup& group, ServerId holder,
                         bool allows_bypass) {
   ServerRequest request(slice.call, holder, "parity", RetryPolicy::kOnlyBusy);
   for (;;) {
     ParityFlow flow(request, group);
     const Result<WriteAck> ack = co_await flow.Run(slice.start_time, allows_bypass);
-    if (ack.ok()) co_return Status();
+    if (ack.ok()) {
+      RecordGroupPositions(group, {holder, ack->position});
+      co_return Status();
+    }
     SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(ack.status()));
   }
 }
@@ -168,6 +182,11 @@ Task<Status> TryWriteParity(WriteSlice& slice, PendingGroup& group) {
   FailoverWatch watch = ServerSelector(call).MakeWatch(group.holder);
   co_return co_await watch.Run(
       SendParity(slice, group, group.holder, call.options().avoids_stragglers));
+}
+
+Task<Status> ResendParity(WriteSlice& slice, std::vector<PendingFragment*> fragments) {
+  const PendingGroup group{.was_sent = true};
+  co_return co_await WriteSubgroup(slice, group, std::move(fragments), /*resends_members=*/false);
 }
 
 Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {

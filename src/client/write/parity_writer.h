@@ -11,5 +11,7 @@ Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group);
 
 // Gives up unless `group.holder` stores the parity, and does not contact the members' servers.
 Task<Status> TryWriteParity(WriteSlice& slice, PendingGroup& group);
+// Stores parity again for `fragments`, which were members of one acknowledged group.
+Task<Status> ResendParity(WriteSlice& slice, std::vector<PendingFragment*> fragments);
 
 }  // namespace stripeflow::client

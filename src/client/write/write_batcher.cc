@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "client/connections/server_selector.h"
-#include "client/write/mark_writer.h"
+#include "client/write/commit_writer.h"
 #include "client/write/parity_writer.h"
+#include "client/write/slice_commit.h"
 
 namespace stripeflow::client {
 namespace {
@@ -69,20 +70,32 @@ class WriteBatcher::SharedRequest {
     co_return co_await WriteParity(slice, mirror);
   }
 
-  // The marks follow the parity (I7). If a group fails, each write sends its own mark later.
-  Task<Status> WriteMarks(std::vector<std::shared_ptr<SharedRequest>> parity_requests,
-                          std::vector<SizeMark> marks) {
+  // The record follows the parity (I7). If it fails, each write sends its own later.
+  Task<Status> WriteCommitRecord(std::vector<std::shared_ptr<SharedRequest>> parity_requests,
+                                 std::vector<SizeMark> marks) {
+    PositionList positions;
     for (const auto& request : parity_requests) {
       const bool is_protected = co_await request->Wait();
       if (!is_protected) co_return MakeError(kRetryError, "a group of the batch has failed");
+      std::ranges::copy(request->group_positions_, std::back_inserter(positions));
     }
-    SF_CO_ASSIGN_OR_RETURN(mark_servers,
-                           co_await TryWriteSizeMarks(oldest_->call, std::move(marks)));
+    CommitWriter writer(oldest_->call);
+    SF_CO_ASSIGN_OR_RETURN(const PositionList rejected,
+                           co_await writer.WriteRecord(std::move(marks), std::move(positions)));
+    if (!rejected.empty())
+      co_return MakeError(kRetryError, "server={} has failed", rejected[0].server);
+    commit_servers = writer.servers();
     co_return Status();
   }
 
-  PendingGroup group;               // Empty for size marks.
-  std::set<ServerId> mark_servers;  // Set once WriteMarks has succeeded.
+  Task<Status> WriteGroup() {
+    SF_CO_RETURN_IF_ERROR(co_await TryWriteParity(*oldest_, group));
+    group_positions_ = *group.fragments[0]->group_positions;
+    co_return Status();
+  }
+
+  PendingGroup group;                    // Empty for a commit record.
+  std::vector<ServerId> commit_servers;  // Set once WriteCommitRecord has succeeded.
 
  private:
   void End(bool has_succeeded) {
@@ -91,7 +104,8 @@ class WriteBatcher::SharedRequest {
   }
 
   WriteSlice* oldest_ = nullptr;
-  std::optional<bool> outcome_;  // Whether it has succeeded, once it has ended.
+  PositionList group_positions_;  // It outlasts the writes of the members.
+  std::optional<bool> outcome_;   // Whether it has succeeded, once it has ended.
   Condition ended_;
   TaskScope tasks_;
 };
@@ -107,7 +121,7 @@ WriteBatcher::Entry::Entry(WriteBatcher& batcher, WriteSlice& slice)
 
 WriteBatcher::Entry::~Entry() {
   for (const auto& request : parity_requests_) request->Cancel();
-  if (mark_request_ && &mark_request_->oldest() == &slice_) mark_request_->Cancel();
+  if (commit_request_ && &commit_request_->oldest() == &slice_) commit_request_->Cancel();
   list_->erase(position_);
   if (queue_.latest == this) queue_.latest = nullptr;
   if (queue_.sending.empty() && queue_.waiting.empty() && queue_.others.empty()) {
@@ -115,24 +129,19 @@ WriteBatcher::Entry::~Entry() {
   }
 }
 
-Task<Status> WriteBatcher::Entry::Commit(SizeMark mark, std::vector<SizeMark> other_marks) {
-  mark_ = mark;
-  other_marks_ = std::move(other_marks);
+Task<Status> WriteBatcher::Entry::Commit(std::vector<SizeMark> marks) {
+  marks_ = std::move(marks);
   batcher_.AddWaitingEntry(*this);
-  if (!mark_request_) co_await batch_started_.Wait();
+  if (!commit_request_) co_await batch_started_.Wait();
   TaskGroup steps(batcher_.loop_);
   auto request = parity_requests_.begin();
   for (PendingFragment* fragment : ListFragments(slice_)) {
     steps.Spawn((*request++)->Protect(slice_, *fragment));
   }
   SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
-  co_return co_await CommitMark();
-}
-
-Task<Status> WriteBatcher::Entry::CommitMark() {
-  const bool is_durable = co_await mark_request_->Wait();
-  if (!is_durable) co_return co_await WriteSizeMark(slice_.call, mark_, other_marks_);
-  const std::set<ServerId>& servers = mark_request_->mark_servers;
+  const bool is_committed = co_await commit_request_->Wait();
+  if (!is_committed) co_return co_await CommitSlice(slice_, marks_);
+  const std::vector<ServerId>& servers = commit_request_->commit_servers;
   slice_.call.notifying_servers().insert(servers.begin(), servers.end());
   co_return Status();
 }
@@ -181,21 +190,16 @@ void WriteBatcher::StartBatch(FileQueue& queue) {
   FileState state;
   for (Entry* entry : entries) {
     MoveEntry(*entry, queue.others);
-    state.Merge({.marks = {entry->mark_}});
-    state.Merge({.marks = entry->other_marks_});
+    state.Merge({.marks = entry->marks_});
     request->AddWrite(entry->slice_);
-    entry->mark_request_ = request;
+    entry->commit_request_ = request;
     entry->batch_started_.NotifyAll();
   }
-  StartGroups(entries);
-  std::vector<std::shared_ptr<SharedRequest>> parity_requests;
-  for (const Entry* entry : entries) {
-    std::ranges::copy(entry->parity_requests_, std::back_inserter(parity_requests));
-  }
-  request->Start(request->WriteMarks(std::move(parity_requests), std::move(state.marks)));
+  request->Start(request->WriteCommitRecord(StartGroups(entries), std::move(state.marks)));
 }
 
-void WriteBatcher::StartGroups(const std::vector<Entry*>& entries) {
+std::vector<std::shared_ptr<WriteBatcher::SharedRequest>> WriteBatcher::StartGroups(
+    const std::vector<Entry*>& entries) {
   struct Member {
     std::uint64_t size = 0;
     PendingFragment* fragment = nullptr;
@@ -234,8 +238,9 @@ void WriteBatcher::StartGroups(const std::vector<Entry*>& entries) {
     group.domain_revision = placement.revision();
     group.holder =
         ChooseServer(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
-    request->Start(TryWriteParity(request->oldest(), group));
+    request->Start(request->WriteGroup());
   }
+  return requests;
 }
 
 }  // namespace stripeflow::client

@@ -12,7 +12,7 @@ namespace stripeflow::client {
 
 struct WriteSlice;
 
-// Lets the concurrent small writes of one file share parity groups and size mark requests. A write
+// Lets the concurrent small writes of one file share parity groups and commit records. A write
 // joins a batch only once its data is acknowledged, so it never waits for another write's server.
 // A shared request gets one attempt; after that, each write protects itself.
 class WriteBatcher {
@@ -32,14 +32,12 @@ class WriteBatcher {
     // Whether the previous such write was still in progress at its start. Otherwise it plans its
     // own groups.
     bool is_batched() const { return is_batched_; }
-    // Makes the parity and the marks durable, as WriteSizeMark does. Call it when the data is, and
-    // only if `is_batched()`.
-    Task<Status> Commit(SizeMark mark, std::vector<SizeMark> other_marks);
+    // Makes the parity durable, and then a commit record with `marks`. Call it when the data is
+    // durable, and only if `is_batched()`.
+    Task<Status> Commit(std::vector<SizeMark> marks);
 
    private:
     friend class WriteBatcher;
-
-    Task<Status> CommitMark();
 
     WriteBatcher& batcher_;
     WriteSlice& slice_;
@@ -48,12 +46,11 @@ class WriteBatcher {
     // The list of `queue_` that has this entry, at `position_`.
     std::list<Entry*>* list_;
     std::list<Entry*>::iterator position_;
-    SizeMark mark_;
-    std::vector<SizeMark> other_marks_;
+    std::vector<SizeMark> marks_;
     Condition batch_started_;
     // One for each fragment, in the order of the slice.
     std::vector<std::shared_ptr<SharedRequest>> parity_requests_;
-    std::shared_ptr<SharedRequest> mark_request_;
+    std::shared_ptr<SharedRequest> commit_request_;
   };
 
   explicit WriteBatcher(EventLoop& loop) : loop_(loop) {}
@@ -75,7 +72,7 @@ class WriteBatcher {
   static void MoveEntry(Entry& entry, std::list<Entry*>& list);
   void AddWaitingEntry(Entry& entry);
   void StartBatch(FileQueue& queue);
-  void StartGroups(const std::vector<Entry*>& entries);
+  std::vector<std::shared_ptr<SharedRequest>> StartGroups(const std::vector<Entry*>& entries);
 
   EventLoop& loop_;
   std::map<FileId, FileQueue> queues_;

@@ -4,11 +4,12 @@
 #include "client/connections/server_request.h"
 #include "client/slicer.h"
 #include "client/write/append_versions.h"
+#include "client/write/commit_writer.h"
 #include "client/write/early_parity.h"
 #include "client/write/handoff.h"
-#include "client/write/mark_writer.h"
 #include "client/write/mode_change.h"
 #include "client/write/parity_writer.h"
+#include "client/write/slice_commit.h"
 #include "client/write/write_slice.h"
 #include "protocol/shard_map.h"
 
@@ -150,9 +151,7 @@ class WriteCall {
     slicer_.TakeSlice([&](Share<WriteExtent>& source) {
       slice.AddShare(source, GetFlowChunkCount(source));
       if (!grants_.empty()) slice.shares.back().AcceptGrant(grants_.at(source.home()));
-      if (!IsLastByteTaken(source)) return;
-      last_share = &slice.shares.back();
-      slice.shares.back().logs_write_time = !call_.has_parity();
+      if (IsLastByteTaken(source)) last_share = &slice.shares.back();
     });
     std::optional<WriteBatcher::Entry> batch_entry;
     if (call_.has_parity() && slice.size == total_size_ && WriteBatcher::IsSmall(slice)) {
@@ -183,12 +182,14 @@ class WriteCall {
       call_.engine().data_latency.AddSample(call_.loop().Now() - slice.start_time);
     }
     for (const PendingShare& share : slice.shares) AddShareMark(share, &share == last_share);
-    if (is_batched) {
-      writes_mark_ = false;
-      protection.Spawn(batch_entry->Commit(mark_, std::exchange(other_marks_.marks, {})));
-    }
+    if (is_batched) protection.Spawn(batch_entry->Commit(TakeMarks()));
     call_.statistics().written_byte_count += slice.size;
     SF_CO_RETURN_IF_ERROR(co_await protection.Wait());
+    if (!is_batched) {
+      std::vector<SizeMark> marks;
+      if (durable_size_ + slice.size == total_size_) marks = TakeMarks();
+      SF_CO_RETURN_IF_ERROR(co_await CommitSlice(slice, std::move(marks)));
+    }
     if (call_.has_parity()) ConfirmSlice(slice);
     AddDurableBytes(slice.size);
     co_return Status();
@@ -233,18 +234,23 @@ class WriteCall {
       return;
     }
     mark_.version = mark_version;
-    // With parity, the second copy of the home's mark may be missing. See specs/covered_marks.pml.
-    const bool is_covered =
-        !call_.has_parity() && share.durable_mark && share.durable_mark->Dominates(mark_);
-    writes_mark_ = !share.mark_end && !is_covered;
+    writes_mark_ = !share.mark_end;
   }
 
+  // Returns the marks that no record has yet.
+  std::vector<SizeMark> TakeMarks() {
+    std::vector<SizeMark> marks = std::exchange(other_marks_.marks, {});
+    if (std::exchange(writes_mark_, false) || !marks.empty()) marks.push_back(mark_);
+    return marks;
+  }
+
+  // The marks need a record of their own if the last slices have committed concurrently.
   void AddDurableBytes(std::uint64_t size) {
     durable_size_ += size;
     SF_CHECK(durable_size_ <= total_size_);  // I7
-    if (durable_size_ == total_size_ && (writes_mark_ || !other_marks_.marks.empty())) {
-      tasks_.Spawn(WriteSizeMark(call_, mark_, other_marks_.marks));
-    }
+    if (durable_size_ < total_size_) return;
+    std::vector<SizeMark> marks = TakeMarks();
+    if (!marks.empty()) tasks_.Spawn(WriteSizeMarks(call_, std::move(marks)));
   }
 
   Call& call_;

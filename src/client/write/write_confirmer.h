@@ -18,9 +18,11 @@ class WriteConfirmer : private StreamHandler {
   void BeginWrite() { ++write_count_; }
   void EndWrite();
   void AddFragment(FileId file, const FragmentKey& key);
+  // Call it before a read from `home`, which would otherwise ask the holders.
+  void SendConfirmations(ServerId home);
 
  private:
-  void SendConfirmations();
+  void SendAllConfirmations();
   void OnFrame(const Frame& /*frame*/) override {}
   void OnError(const Status& /*error*/) override {}
 

@@ -8,6 +8,7 @@
 #include "client/connections/server_selector.h"
 #include "client/scattered_bytes.h"
 #include "client/write/group_planner.h"
+#include "protocol/commit_messages.h"
 
 namespace stripeflow::client {
 namespace {
@@ -59,6 +60,12 @@ void PendingFragment::Seal() {
     buffers.assign(staging.begin(), staging.end());
   }
   member.fragment.crc = ComputeScatteredCrc(buffers);
+}
+
+void PendingFragment::AppendPositions(std::vector<ServerPosition>& positions) const {
+  if (IsPositionInLog(member.home_position))
+    positions.push_back({member.fragment.home, member.home_position});
+  if (member.delegate) positions.push_back({member.delegate->server, delegate_position});
 }
 
 void PendingGroup::AddToParity(const PendingFragment& fragment) {

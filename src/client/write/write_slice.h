@@ -14,9 +14,14 @@ struct PendingGroup;
 struct PendingFragment {
   // Copies the bytes to `staging`, if there is any, and computes their checksum.
   void Seal();
+  // Appends the positions at which disks have acknowledged the data and its location.
+  void AppendPositions(std::vector<ServerPosition>& positions) const;
 
   // The descriptor, and where it was last acknowledged.
   GroupMember member;
+  LogPosition delegate_position = 0;  // Only with `member.delegate`.
+  // Once its parity is acknowledged: the positions of the holder and of all members.
+  std::shared_ptr<const std::vector<ServerPosition>> group_positions;
   std::vector<ByteView> buffers;  // They never change after Seal.
   std::vector<MutableByteView> staging;
   PendingGroup* group = nullptr;  // Null without parity, and in a batched write.
@@ -55,10 +60,6 @@ struct PendingShare {
   std::optional<VersionGrant> grant;
   // Set if the share's flow is the whole write, without parity, and so carries its size mark.
   std::optional<std::uint64_t> mark_end;
-  // Whether its flow logs the write's time, because the write may send no size mark request.
-  bool logs_write_time = false;
-  // A mark that the home had when it acknowledged the share.
-  std::optional<SizeMark> durable_mark;
 };
 
 struct WriteSlice {

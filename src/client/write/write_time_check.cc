@@ -1,7 +1,7 @@
 #include "client/write/write_time_check.h"
 
 #include "client/size/file_size.h"
-#include "client/write/mark_writer.h"
+#include "client/write/commit_writer.h"
 #include "protocol/query_messages.h"
 
 namespace stripeflow::client {

@@ -7,7 +7,6 @@ namespace stripeflow::meta {
 
 Task<Result<PublishPositionReply>> PublishPosition(OperationRunner& runner,
                                                    PublishPositionRequest request);
-Task<Result<PositionPeers>> GetPositionPeers(KeyValueStore& store, GetPositionPeersRequest request);
 
 // For a registration: returns the server's progress with the highest published position. It deletes
 // the entry of kLogPositions, which fences delayed requests, so the caller must store the result.

@@ -7,8 +7,8 @@
 namespace stripeflow {
 
 PeerTable::PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster_key,
-                     const ClusterView& view)
-    : network_(network), router_(loop, network, cluster_key, view_) {
+                     const ClusterView& view, RedundancyHost* host)
+    : loop_(loop), host_(host), network_(network), router_(loop, network, cluster_key, view_) {
   Update(view);
 }
 
@@ -30,6 +30,13 @@ Task<bool> PeerTable::CheckUnreachable(ServerId server) {
   const bool is_disconnected =
       co_await router_.CheckDisconnected(server, view_.settings.GetLeaseDuration());
   co_return is_disconnected && !router_.HasRelay(server);
+}
+
+Task<Result<ByteVector>> PeerTable::CallAfterPublication(ServerId server, MessageType type,
+                                                         ByteVector body, Duration timeout,
+                                                         ByteVector* payload) {
+  SF_CO_RETURN_IF_ERROR(co_await host_->WaitUntilPublished(loop_.Now() + timeout));
+  co_return co_await router_.Call(server, type, std::move(body), timeout, payload);
 }
 
 void PeerTable::RaiseFence(const Dependency& current) {

@@ -7,6 +7,7 @@
 #include "protocol/fragment.h"
 #include "protocol/meta_membership_messages.h"
 #include "redundancy/peers/peer_router.h"
+#include "redundancy/redundancy_host.h"
 
 namespace stripeflow {
 
@@ -16,12 +17,34 @@ inline constexpr Duration kDataCallTimeout = 2min;
 // A pass continues after its caller has timed out, and then satisfies the caller's next request.
 inline constexpr Duration kReconcileTimeout = 2 * kDataCallTimeout;
 
+struct FetchFragmentRequest;
+struct FetchParityRequest;
+struct GetMarksRequest;
+struct LastVersionRequest;
+struct PinRequest;
+struct ReachabilityRequest;
+struct ReconstructRequest;
+struct RelayRequest;
+struct ReplicateMarksRequest;
+
+template <typename T, typename... Types>
+concept AnyOf = (std::is_same_v<T, Types> || ...);
+
+// Whether a request and its reply each wait until their sender's log position is published (I11).
+// The exceptions only copy immutable records, or say nothing that the receiver stores or acts on.
+template <typename Request>
+inline constexpr bool kAwaitsPublication =
+    !AnyOf<Request, FetchFragmentRequest, FetchParityRequest, GetMarksRequest, LastVersionRequest,
+           PinRequest, ReachabilityRequest, ReconstructRequest, RelayRequest,
+           ReplicateMarksRequest>;
+
 // The other servers: their addresses, their fences and the connections to them. This server is
 // listed too, and is called like any other.
 class PeerTable {
  public:
+  // Without a `host`, the requests must not depend on the records of a disk.
   PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster_key,
-            const ClusterView& view);
+            const ClusterView& view, RedundancyHost* host = nullptr);
 
   void Update(const ClusterView& view);
   const ClusterView& view() const { return view_; }
@@ -50,10 +73,17 @@ class PeerTable {
   Task<Result<typename Request::Reply>> Call(ServerId server, const Request& request,
                                              Duration timeout, ByteVector* payload = nullptr) {
     return Channel::DecodeReply<typename Request::Reply>(
-        router_.Call(server, Request::kType, Encode(request), timeout, payload));
+        kAwaitsPublication<Request> && host_ != nullptr
+            ? CallAfterPublication(server, Request::kType, Encode(request), timeout, payload)
+            : router_.Call(server, Request::kType, Encode(request), timeout, payload));
   }
 
  private:
+  Task<Result<ByteVector>> CallAfterPublication(ServerId server, MessageType type, ByteVector body,
+                                                Duration timeout, ByteVector* payload);
+
+  EventLoop& loop_;
+  RedundancyHost* const host_;
   Network& network_;
   ClusterView view_;
   std::uint64_t fence_count_ = 0;

@@ -26,10 +26,11 @@ MarkReplicator::MarkReplicator(RedundancyContext& context)
 }
 
 void MarkReplicator::NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders) {
-  for (const Dependency& holder : holders) {
-    if (holder.server != context_.server_id())
-      AddPendingFile(holder.server, update.file, update.update);
-  }
+  const auto self = std::ranges::find(holders, context_.server_id(), &Dependency::server);
+  if (holders.empty() || context_.settings.redundancy != Redundancy::kParity) return;
+  // Each holder checks the next one, so the last copy that remains gets a second.
+  const auto next = self == holders.end() || self + 1 == holders.end() ? holders.begin() : self + 1;
+  if (next != self) AddPendingFile(next->server, update.file, update.update);
 }
 
 void MarkReplicator::AddPendingFile(ServerId target, FileId file, const FileState& state) {
@@ -168,6 +169,7 @@ Task<Result<EmptyReply>> MarkReplicator::HandleReplicate(ReplicateMarksRequest r
     SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(update.file));
     if (!state.Merge(update.update)) co_return Status();
     const Status status = co_await AppendRecord(context_, update);
+    if (status.ok()) co_return co_await context_.WaitUntilPublished();
     co_return status.code() == ESTALE ? Status() : status;
   };
   SF_CO_RETURN_IF_ERROR(

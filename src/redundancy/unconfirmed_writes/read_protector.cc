@@ -57,7 +57,7 @@ Task<Status> ReadProtector::FindOrCreateGroup(FileId file, FragmentEntry entry) 
   const std::vector<ServerId> holders = ListMirrorHolders(**layout, entry);
   if (holders.empty()) {
     exposed_version_ = std::max(exposed_version_, entry.fragment.version);
-    co_return Status();
+    co_return co_await context_.WaitUntilPublished();
   }
   const TimePoint mirror_time = context_.loop.Now() + kHedgeDelay;
   RunningTask<Status> search(context_.loop, FindGroup(file, **layout, entry.fragment));

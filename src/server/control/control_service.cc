@@ -3,10 +3,13 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "base/task_group.h"
 #include "protocol/mode_age.h"
 #include "server/control/migration_service.h"
 #include "server/control/seek.h"
 #include "server/control/size_batch_service.h"
+#include "server/membership/membership.h"
+#include "server/membership/peer_position_table.h"
 #include "store/log/commit_record.h"
 
 namespace stripeflow {
@@ -39,7 +42,7 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
   RegisterHandler(&ControlService::GrantBufferedVersion);
   RegisterHandler(&ControlService::ReleaseBufferedVersion);
   RegisterHandler(&ControlService::GrantTruncateVersion);
-  RegisterHandler(&ControlService::CommitMark);
+  RegisterHandler(&ControlService::CommitWrite);
   RegisterHandler(&ControlService::CommitLocations);
   RegisterHandler(&ControlService::GetSize);
   RegisterHandler(&ControlService::AnnounceTruncate);
@@ -100,15 +103,43 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
   co_return grant;
 }
 
-Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint64_t session_id) {
+Task<Result<CommitReply>> ControlService::CommitWrite(CommitRequest request,
+                                                      std::uint64_t session_id) {
   if (context_.is_acting) co_return MakeNoDiskError(context_.server_id);
-  if (request.marks.empty() || request.marks.size() > kMaxMarkCount) {
-    co_return MakeError(EINVAL, "mark_count={} is not between 1 and {}", request.marks.size(),
-                        kMaxMarkCount);
+  if (request.marks.size() > kMaxMarkCount || request.dependencies.size() > kMaxServerSetSize ||
+      request.positions.size() > kMaxCommitPositionCount) {
+    co_return MakeError(
+        EINVAL, "mark_count={}, dependency_count={} or position_count={} is too large",
+        request.marks.size(), request.dependencies.size(), request.positions.size());
   }
-  if (context_.existence.NeedsCheck(request.file))
-    SF_CO_RETURN_IF_ERROR(co_await context_.existence.CheckFile(request.file));
-  for (const SizeMark& mark : request.marks) SF_CO_RETURN_IF_ERROR(context_.CheckMark(mark));
+  if (!request.marks.empty()) {
+    if (context_.existence.NeedsCheck(request.file))
+      SF_CO_RETURN_IF_ERROR(co_await context_.existence.CheckFile(request.file));
+    SF_CO_RETURN_IF_ERROR(CheckMarks(request));
+  }
+  // The appends follow these checks without a suspension, and so share a flush.
+  for (const Dependency& dependency : request.dependencies) {
+    SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
+    SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
+  }
+  CommitReply reply;
+  reply.fenced_positions =
+      context_.peer_positions.ListFencedPositions(request.positions, context_.membership.view());
+  if (!reply.fenced_positions.empty()) co_return reply;
+  std::optional<RunningTask<Result<Commit>>> positions;
+  if (auto record = context_.peer_positions.AddPositions(std::move(request.positions)))
+    positions.emplace(context_.loop,
+                      CommitRecord(context_.loop, context_.store, std::move(*record)));
+  if (!request.marks.empty()) {
+    SF_CO_ASSIGN_OR_RETURN(reply.ack, co_await CommitMarks(request, session_id));
+  }
+  if (positions) SF_CO_RETURN_IF_ERROR(co_await positions->Wait());
+  if (request.awaits_publication) SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilPublished());
+  co_return reply;
+}
+
+Status ControlService::CheckMarks(const CommitRequest& request) const {
+  for (const SizeMark& mark : request.marks) SF_RETURN_IF_ERROR(context_.CheckMark(mark));
   // Writes to other homes would wait for the unknown watches too, so they choose another server.
   // All marks of one write have the same end.
   const auto is_foreign = [&](const SizeMark& mark) {
@@ -118,19 +149,15 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
   };
   if (context_.size_watches.HasUnknownWatches() && !request.dependencies.empty() &&
       std::ranges::any_of(request.marks, is_foreign)) {
-    co_return MakeError(kNoDiskError,
-                        "server={} has just started, and takes no other home's size mark",
-                        context_.server_id);
+    return MakeError(kNoDiskError,
+                     "server={} has just started, and takes no other home's size mark",
+                     context_.server_id);
   }
-  if (request.dependencies.size() > kMaxServerSetSize) {
-    co_return MakeError(EINVAL, "dependency_count={} exceeds {}", request.dependencies.size(),
-                        kMaxServerSetSize);
-  }
-  for (const Dependency& dependency : request.dependencies) {
-    SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
-    SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
-  }
-  SF_CO_RETURN_IF_ERROR(context_.seals.CheckWritable(request.file));
+  return context_.seals.CheckWritable(request.file);
+}
+
+Task<Result<WriteAck>> ControlService::CommitMarks(CommitRequest& request,
+                                                   std::uint64_t session_id) {
   const std::uint64_t end = std::ranges::max(request.marks, {}, &SizeMark::end).end;
   UpdateFile record =
       ServerContext::MakeMarkRecord(request.file, std::move(request.marks), request.write_time_ns);
@@ -152,6 +179,9 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
                                                           std::uint64_t session_id) {
   SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.revision));
+  // After a restore of etcd, only the disks have the truncate, and without parity none is scanned.
+  if (context_.membership.view().settings.redundancy == Redundancy::kNone)
+    SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilPublished());
   context_.size_watches.SendPageNotices(request.file, {.offset = request.size}, session_id);
   if (context_.size_watches.SendNotices(request.file, {request.revision}, session_id)) {
     co_await context_.size_watches.WaitForWatchers(request.file, session_id, TimePoint::max());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/buffered_write_messages.h"
+#include "protocol/commit_messages.h"
 #include "protocol/query_messages.h"
 #include "protocol/status_messages.h"
 #include "server/events/file_event_applier.h"
@@ -8,7 +9,7 @@
 
 namespace stripeflow {
 
-// Handles the calls without bulk data: versions, size marks, location records and size queries.
+// Handles the calls without bulk data: versions, commit and location records and size queries.
 // They use no flow buffer, so no backlog of reads or writes delays them (I4). The service's reply
 // check verifies the lease after each has chosen its answer.
 class ControlService {
@@ -29,7 +30,7 @@ class ControlService {
                                                    std::uint64_t session_id);
   Task<Result<EmptyReply>> ReleaseBufferedVersion(ReleaseBufferedVersionRequest request);
   Task<Result<TruncateGrant>> GrantTruncateVersion(TruncateVersionRequest request);
-  Task<Result<WriteAck>> CommitMark(MarkRequest request, std::uint64_t session_id);
+  Task<Result<CommitReply>> CommitWrite(CommitRequest request, std::uint64_t session_id);
   Task<Result<EmptyReply>> AnnounceTruncate(AnnounceTruncateRequest request,
                                             std::uint64_t session_id);
   Task<Result<WaitForWatchersReply>> WaitForWatchers(WaitForWatchersRequest request,
@@ -42,6 +43,8 @@ class ControlService {
 
   // Returns once the disk is current for `file`, and the file events up to `revision` are applied.
   Task<Status> WaitUntilCurrent(FileId file, Revision revision);
+  Status CheckMarks(const CommitRequest& request) const;
+  Task<Result<WriteAck>> CommitMarks(CommitRequest& request, std::uint64_t session_id);
   Task<Result<Commit>> CommitChange(FileId file, Record record);
   Status CheckLocation(const LocationRequest& request, const FragmentLocation& location) const;
   Task<Result<Commit>> CommitLocation(FileId file, FragmentLocation location,

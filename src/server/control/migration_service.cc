@@ -43,6 +43,7 @@ Task<Result<MigrationState>> UpdateMigration(const ServerContext& context, Sessi
   if (lease_expiry > context.loop.Now()) co_await SleepUntil(context.loop, lease_expiry);
   SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context.store.GetFileState(request.file));
   context.seals.NoteState(request.file, state);
+  SF_CO_RETURN_IF_ERROR(co_await context.WaitUntilPublished());
   SF_CO_RETURN_IF_ERROR(context.lease.Check());
   co_return std::move(state.migration);
 }

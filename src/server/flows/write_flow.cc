@@ -232,7 +232,6 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
     ack_.position = std::max(ack_.position, commit->position);
     ack_.truncate_revision = std::max(ack_.truncate_revision, commit->truncate_revision);
     ack_.write_time_ns = std::max(ack_.write_time_ns, commit->write_time_ns);
-    if (commit->latest_mark) ack_.latest_mark = commit->latest_mark;
     if (unreceived_count_ > 0 || pending_append_count_ > 0) return;
   }
   const Status lease_status = resources_.context.lease.Check();
@@ -252,9 +251,8 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
 
 bool WriteFlow::SendSizeNotices() {
   if (is_parity_ && mark_end_ == 0) return false;
-  // The client may rely on `latest_mark` instead of sending its own.
-  const std::uint64_t end = std::max(mark_end_, ack_.latest_mark ? ack_.latest_mark->end : 0);
-  const SizeVersion version = end == 0 ? SizeVersion() : SizeVersion{ack_.truncate_revision, end};
+  const SizeVersion version =
+      mark_end_ == 0 ? SizeVersion() : SizeVersion{ack_.truncate_revision, mark_end_};
   return resources_.context.size_watches.SendNotices(file_, version, session().id());
 }
 

@@ -1,13 +1,9 @@
 #include "server/health/disk_watch.h"
 
-#include <cmath>
-
 namespace stripeflow {
 namespace {
 
 constexpr Duration kRateWindow = 1s;
-// Shorter than the time in which the StragglerDetector confirms a low rate.
-constexpr Duration kPublicationTimeConstant = 250ms;
 
 void UpdateStall(DiskWatch::Direction& direction, bool is_stalled, Duration elapsed) {
   direction.ended_stall_time = is_stalled ? Duration() : direction.stall_time;
@@ -23,26 +19,18 @@ DiskWatch::DiskWatch(const Clock& clock, Store& store)
       window_statistics_(statistics_),
       window_start_time_(clock.Now()) {}
 
-void DiskWatch::TakeSample(Duration elapsed, bool is_publishing) {
+void DiskWatch::TakeSample(Duration elapsed) {
   const StoreStatistics earlier = std::exchange(statistics_, store_.GetStatistics());
   const bool has_committed = std::exchange(position_, store_.GetPosition()) != store_.GetPosition();
   const bool has_written = has_committed || statistics_.written_bytes != earlier.written_bytes ||
                            statistics_.index_step_count != earlier.index_step_count;
   const bool has_pending_appends = pending_appends_.size() != 0;
-  UpdateStall(writes_, has_pending_appends && !has_written && !is_publishing, elapsed);
+  UpdateStall(writes_, has_pending_appends && !has_written, elapsed);
   UpdateStall(reads_,
               statistics_.read_busy_time != earlier.read_busy_time &&
                   statistics_.read_bytes == earlier.read_bytes,
               elapsed);
   if (!has_pending_appends) pending_appends_.Spawn(store_.WaitForPendingAppends());
-
-  const bool awaits_publication =
-      std::exchange(was_publishing_, is_publishing) && !has_committed &&
-      2 * (statistics_.write_busy_time - earlier.write_busy_time) < elapsed;
-  if (has_pending_appends || has_written) {
-    publication_share_ += ((awaits_publication ? 1 : 0) - publication_share_) *
-                          -std::expm1(-1.0 * elapsed / kPublicationTimeConstant);
-  }
   if (clock_.Now() >= window_start_time_ + kRateWindow) UpdateRates();
 }
 

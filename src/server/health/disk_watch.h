@@ -19,17 +19,14 @@ class DiskWatch {
 
   DiskWatch(const Clock& clock, Store& store);
 
-  // Counts `elapsed` as the time since the previous sample. `is_publishing`: flushed batches wait
-  // for the PositionPublisher.
-  void TakeSample(Duration elapsed, bool is_publishing);
+  // Counts `elapsed` as the time since the previous sample.
+  void TakeSample(Duration elapsed);
 
   const Direction& writes() const { return writes_; }
   const Direction& reads() const { return reads_; }
   Duration GetLongestStallTime() const { return std::max(writes_.stall_time, reads_.stall_time); }
   // Of both directions together, in the last complete second.
   DiskRate rate() const { return rate_; }
-  // Whether the latest appends have mostly waited for their publication, beside an idle disk.
-  bool IsLimitedByPublication() const { return publication_share_ > 0.5; }
 
  private:
   void UpdateRates();
@@ -39,12 +36,10 @@ class DiskWatch {
   Direction writes_;
   Direction reads_;
   DiskRate rate_;
-  double publication_share_ = 0;
 
   // At the latest sample.
   StoreStatistics statistics_;
   LogPosition position_ = 0;
-  bool was_publishing_ = false;
   // At the start of the current rate window.
   StoreStatistics window_statistics_;
   TimePoint window_start_time_;

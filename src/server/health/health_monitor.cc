@@ -6,7 +6,6 @@ namespace {
 constexpr int kSampleCountPerTimeout = 20;
 constexpr Duration kMinBottleneckLatency = 50ms;
 constexpr Duration kMinLocationIdleTime = 250ms;
-constexpr Duration kMaxHealthyRoundTripTime = 50ms;
 
 }  // namespace
 
@@ -19,9 +18,7 @@ HealthMonitor::HealthMonitor(EventLoop& loop, Network& network, Store& store,
       peer_loads_(loop, network, options_.cluster_key, options_.server_id, view),
       writes_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::write_load)),
       reads_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::read_load)),
-      stalls_(loop, store, peer_loads_, writes_, reads_, timeout_,
-              std::move(options_.is_publishing)) {
-  writes_.stragglers.SetPublicationCheck([this] { return IsLimitedByEtcd(); });
+      stalls_(loop, store, peer_loads_, writes_, reads_, timeout_) {
   tasks_.Spawn(Run());
 }
 
@@ -50,7 +47,6 @@ void HealthMonitor::UpdateView(const ClusterView& view) {
 void HealthMonitor::EndLocation(std::optional<Duration> latency) {
   --pending_location_count_;
   last_location_time_ = loop_.Now();
-  if (IsLimitedByEtcd()) latency = Duration();
   if (latency) location_latency_ += (*latency - location_latency_) / 8;
 }
 
@@ -59,12 +55,6 @@ Duration HealthMonitor::GetLocationLatency() const {
   const bool is_idle =
       pending_location_count_ == 0 && idle_time > std::max(kMinLocationIdleTime, location_latency_);
   return is_idle ? Duration() : location_latency_;
-}
-
-// A slow link or CPU of this server delays its publications too, but also the replies of its peers.
-bool HealthMonitor::IsLimitedByEtcd() const {
-  return stalls_.disk().IsLimitedByPublication() &&
-         peer_loads_.GetMinRoundTripTime() < kMaxHealthyRoundTripTime;
 }
 
 bool HealthMonitor::IsBottleneck(Duration lateness) {

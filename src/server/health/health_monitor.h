@@ -28,8 +28,6 @@ class HealthMonitor {
     Function<bool()> is_returning;
     // Whether the server has refused connections lately, which clients see as silence.
     Function<bool()> is_refusing;
-    // Whether commits wait for the PositionPublisher, rather than for the disk.
-    Function<bool()> is_publishing;
     Function<bool()> lacks_space_for_catch_up;
     Callback on_sample;
   };
@@ -52,7 +50,6 @@ class HealthMonitor {
 
  private:
   Task<> Run();
-  bool IsLimitedByEtcd() const;
   // Whether the server is slow, and its event loop's `lateness` or its location records take much
   // longer than a whole flow takes at its peers.
   bool IsBottleneck(Duration lateness);

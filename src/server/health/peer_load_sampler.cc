@@ -40,7 +40,6 @@ void PeerLoadSampler::RequestReports() {
   for (auto& [id, sample] : samples_) {
     if (now < sample.next_request_time) continue;
     sample.next_request_time = now + kRequestTimeout;
-    if (!sample.unanswered_request_time) sample.unanswered_request_time = now;
     requests_.Spawn(RequestLoad(id));
   }
 }
@@ -52,17 +51,6 @@ std::vector<StallReport> PeerLoadSampler::ListStallReports(Duration max_age) con
   }
   if (2 * reports.size() < samples_.size()) reports.clear();
   return reports;
-}
-
-Duration PeerLoadSampler::GetMinRoundTripTime() const {
-  const TimePoint now = loop_.Now();
-  Duration min_time = Duration::max();
-  for (const auto& [id, sample] : samples_) {
-    if (sample.request_time == TimePoint::min()) continue;
-    min_time = std::min(min_time, std::max(sample.reply_time - sample.request_time,
-                                           now - sample.unanswered_request_time.value_or(now)));
-  }
-  return min_time;
 }
 
 std::optional<Load> PeerLoadSampler::GetMedianLoad(LoadReport PingReply::*direction) {

@@ -22,8 +22,6 @@ class PeerLoadSampler {
   std::optional<Load> GetMedianLoad(LoadReport PingReply::*direction);
   // The replies to the requests of the last `max_age`. Empty unless half of the peers have one.
   std::vector<StallReport> ListStallReports(Duration max_age) const;
-  // The least over the peers. A request that is still unanswered counts with its age.
-  Duration GetMinRoundTripTime() const;
   // The sampler must outlive the source.
   StragglerDetector::PeerLoadSource MakeSource(LoadReport PingReply::*direction) {
     return [this, direction] { return GetMedianLoad(direction); };
@@ -35,7 +33,6 @@ class PeerLoadSampler {
     TimePoint request_time = TimePoint::min();
     TimePoint reply_time;
     TimePoint next_request_time;
-    std::optional<TimePoint> unanswered_request_time;
   };
 
   Task<> RequestLoad(ServerId peer);

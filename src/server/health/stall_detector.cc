@@ -30,13 +30,12 @@ std::uint32_t GetMedian(std::vector<StallReport> reports, const Projection& get_
 
 StallDetector::StallDetector(EventLoop& loop, Store& store, PeerLoadSampler& peers,
                              const FlowHealth& writes, const FlowHealth& reads,
-                             Duration lease_duration, Function<bool()> is_publishing)
+                             Duration lease_duration)
     : loop_(loop),
       peers_(peers),
       writes_(writes),
       reads_(reads),
       lease_duration_(lease_duration),
-      is_publishing_(std::move(is_publishing)),
       disk_(loop, store) {
   tasks_.Spawn(Run());
 }
@@ -57,7 +56,7 @@ Task<> StallDetector::Run() {
     const Duration elapsed = loop_.Now() - start_time;
     const Duration lateness = elapsed - interval;
     // A stall of the process is no evidence against the disk.
-    disk_.TakeSample(lateness < kMinStall ? elapsed : interval, is_publishing_());
+    disk_.TakeSample(lateness < kMinStall ? elapsed : interval);
     const double decay = std::exp(-1.0 * elapsed / (kTimeConstantLeaseCount * lease_duration_));
     for (double* share : {&process_share_, &write_share_, &read_share_}) *share *= decay;
     if (!is_idle) RecordStalls(lateness);

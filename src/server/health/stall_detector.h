@@ -10,9 +10,9 @@ namespace stripeflow {
 // stalls too. The limits are explained in journal/stall-detection.md.
 class StallDetector {
  public:
-  // The referenced arguments must outlive the detector. For `is_publishing`, see DiskWatch.
+  // The referenced arguments must outlive the detector.
   StallDetector(EventLoop& loop, Store& store, PeerLoadSampler& peers, const FlowHealth& writes,
-                const FlowHealth& reads, Duration lease_duration, Function<bool()> is_publishing);
+                const FlowHealth& reads, Duration lease_duration);
 
   // Whether the stalls have lately taken a much larger share of the time than those of the peers.
   bool is_stalling() const { return is_stalling_; }
@@ -38,7 +38,6 @@ class StallDetector {
   const FlowHealth& writes_;
   const FlowHealth& reads_;
   const Duration lease_duration_;
-  const Function<bool()> is_publishing_;
   DiskWatch disk_;
 
   // Moving averages of the share of the time that each has been stalled.

@@ -100,7 +100,7 @@ bool StragglerDetector::UpdatePeerLoad() {
 
 void StragglerDetector::CompareRates(double fraction, bool are_flows_late) {
   const TimePoint now = clock_.Now();
-  const bool is_behind = are_flows_late && !awaits_publication_() && load_.IsSettled() &&
+  const bool is_behind = are_flows_late && load_.IsSettled() &&
                          load_.GetLoad().delay > 2 * peer_load_.delay + kMinSlowDelay;
   for (std::size_t index = 0; index < kLowRates.size(); ++index) {
     const RateThreshold& threshold = kLowRates[index];

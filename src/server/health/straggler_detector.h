@@ -28,8 +28,6 @@ class StragglerDetector {
   StragglerDetector(const Clock& clock, const LoadMeter& load, PeerLoadSource get_peer_load)
       : clock_(clock), load_(load), get_peer_load_(std::move(get_peer_load)) {}
 
-  // `check` returns whether etcd sets the pace of the commits. A low rate is then no evidence.
-  void SetPublicationCheck(Function<bool()> check) { awaits_publication_ = std::move(check); }
   // Makes the server slow on other evidence than its rate.
   void MarkSlow();
   // Records the time from the arrival of an ordinary flow to its completion.
@@ -67,7 +65,6 @@ class StragglerDetector {
   const Clock& clock_;
   const LoadMeter& load_;
   const PeerLoadSource get_peer_load_;
-  Function<bool()> awaits_publication_ = [] { return false; };
   Load peer_load_;
   TimePoint peer_load_time_;
   // Of the flows that completed since the last update.

@@ -30,7 +30,8 @@ class ActingStore final : public Store {
   Task<Status> Close() override { co_return Status(); }
   void SetFailureHandler(Function<void(const Status&)> /*handler*/) override {}
 
-  LogPosition GetPosition() const override { return MakeStamp(options_.incarnation, 1); }
+  // See IsPositionInLog.
+  LogPosition GetPosition() const override { return MakeStamp(options_.incarnation, 0); }
   std::uint64_t GetVariable(Variable variable) const override;
   LogPosition GetMaxMemberPosition(ServerId /*home*/) const override { return 0; }
   StoreStatistics GetStatistics() const override { return {}; }

@@ -79,6 +79,7 @@ Task<Status> Membership::SendHeartbeat(bool is_recovered) {
   SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply,
                          co_await meta_.Call(request, send_time + lease_duration / 2));
   witness_.NoteReply(reply);
+  heartbeat_position_ = std::max(heartbeat_position_, request.progress.position);
   if (reply.view && reply.view->revision > view_.revision) {
     view_ = std::move(*reply.view);
     on_view_(view_);

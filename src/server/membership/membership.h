@@ -23,6 +23,8 @@ class Membership {
   Lease& lease() { return lease_; }
   const Lease& lease() const { return lease_; }
   const ClusterView& view() const { return view_; }
+  // The highest log position that a heartbeat has published.
+  LogPosition heartbeat_position() const { return heartbeat_position_; }
   // Whether the heartbeat after the last successful one has had no reply in the usual time.
   bool is_heartbeat_overdue() const { return is_heartbeat_overdue_; }
   Task<> WaitUntilHeartbeatIsOverdue();
@@ -58,6 +60,7 @@ class Membership {
   ClusterView view_;
   Function<void(const ClusterView&)> on_view_;
   Lease lease_;
+  LogPosition heartbeat_position_ = 0;
   bool is_heartbeat_overdue_ = false;
   Condition became_overdue_{loop_};
   Timer overdue_timer_{loop_};

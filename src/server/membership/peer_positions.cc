@@ -4,6 +4,9 @@
 
 #include <set>
 
+#include "protocol/cluster_domains.h"
+#include "protocol/commit_messages.h"
+#include "protocol/log_position_messages.h"
 #include "protocol/relay_messages.h"
 
 namespace stripeflow {
@@ -13,163 +16,188 @@ constexpr Duration kCallTimeout = 5s;
 // The other peers get this long after the required answers, whose disks may have been rolled back
 // too.
 constexpr Duration kLateAnswerTimeout = 1s;
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kRelayInterval = 1s;
+constexpr std::size_t kConcurrentQueryCount = 128;
+// A commit record is in this server's domain, in these, and in at least one more.
+constexpr std::size_t kMaxSkippedDomainCount = kCommitDomainCount - 2;
 // In a larger cluster, the other servers get the view only with their next heartbeat.
-constexpr std::size_t kMaxAnnouncedServerCount = kMaxPositionPeerCount + 1;
+constexpr std::size_t kMaxAnnouncedServerCount = 8;
 
-// Returns an empty reply if the cluster has given up the disk of `peer`.
-Task<Result<PeerPositionReply>> QueryPeer(MetaClient& meta, Network& network,
-                                          const ServerOptions& options, ServerId peer,
-                                          std::uint64_t disk_id, bool asks_all_servers) {
-  const TimePoint deadline = meta.loop().Now() + kCallTimeout;
-  // A peer that restarts may register another address.
-  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta.GetView(kHeartbeatInterval, deadline));
-  const ServerInfo* info = view->FindServer(peer);
-  if (info == nullptr || info->shard.is_rebuilt) co_return PeerPositionReply();
-  if (asks_all_servers && info->is_draining && !info->is_awaited && !info->is_live)
-    co_return PeerPositionReply();
-  // With a server id, the channel would refuse a peer that is starting too.
-  Channel channel(meta.loop(), network, {.secret = options.cluster_key}, info->address);
-  SF_CO_ASSIGN_OR_RETURN(const auto identity, co_await channel.WaitUntilConnected(deadline));
-  if (identity.server_id != peer) co_return MakeError(ENOTCONN, "the peer is not server={}", peer);
-  const PeerPositionRequest request{disk_id};
-  SF_CO_ASSIGN_OR_RETURN(const PeerPositionReply reply, co_await channel.Call(request, deadline));
-  // An empty directory may be a mount point without its disk.
-  if (asks_all_servers && reply.disk_incarnation == 0)
-    co_return MakeError(ENOTCONN, "the disk of server={} has not registered", peer);
-  co_return reply;
-}
+// A drain is the operator's decision to do without a server that is down.
+bool IsGivenUp(const ServerInfo& peer) { return peer.is_draining && !peer.HasLiveDisk(); }
 
-// One attempt through a random live server. It reaches only a `peer` that is serving.
-Task<Result<PeerPositionReply>> QueryPeerThroughRelay(MetaClient& meta, Network& network,
-                                                      const ServerOptions& options, ServerId peer,
-                                                      std::uint64_t disk_id) {
-  EventLoop& loop = meta.loop();
-  const TimePoint deadline = loop.Now() + kCallTimeout;
-  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta.GetView(kHeartbeatInterval, deadline));
-  std::vector<std::string> addresses;
-  for (const ServerInfo& relay : view->servers) {
-    if (relay.id != options.server_id && relay.id != peer && relay.HasLiveDisk())
-      addresses.push_back(relay.address);
+class PositionQuery {
+ public:
+  PositionQuery(MetaClient& meta, Network& network, const ServerOptions& options,
+                const RegisterReply& registration, bool asks_all_servers)
+      : meta_(meta),
+        loop_(meta.loop()),
+        network_(network),
+        options_(options),
+        registration_(registration),
+        asks_all_servers_(asks_all_servers),
+        request_{{options.server_id, registration.incarnation}},
+        answered_(loop_),
+        permits_(loop_, kConcurrentQueryCount) {}
+
+  Task<LogPosition> Run() {
+    for (const ServerInfo& peer : registration_.view.servers) {
+      if (peer.id == options_.server_id || IsExempt(&peer)) continue;
+      pending_peers_.insert(peer.id);
+      queries_.Spawn(QueryDirectly(peer.id));
+      queries_.Spawn(QueryThroughRelays(peer.id));
+    }
+    TimePoint deadline = options_.accepts_data_loss ? loop_.Now() + kCallTimeout : TimePoint::max();
+    const auto is_acting = [this](ServerId peer) { return registration_.view.IsActing(peer); };
+    for (TimePoint log_time = loop_.Now() + kCallTimeout;
+         !pending_peers_.empty() && loop_.Now() < deadline;) {
+      if (HasEnoughAnswers()) {
+        if (std::ranges::all_of(pending_peers_, is_acting)) break;
+        deadline = std::min(deadline, loop_.Now() + kLateAnswerTimeout);
+      }
+      if (loop_.Now() >= log_time) {
+        spdlog::warn(
+            "server {}: waiting for servers=[{}] to confirm that this disk is current. If they "
+            "cannot start, \"stripeflow server drain\" for each of them ends the wait",
+            options_.server_id, fmt::join(pending_peers_, ","));
+        log_time = loop_.Now() + 2 * kCallTimeout;
+      }
+      co_await answered_.WaitUntil(std::min(deadline, log_time));
+    }
+    co_return position_;
   }
-  if (addresses.empty()) co_return MakeError(ENOTCONN, "no server can relay to server={}", peer);
-  Channel channel(loop, network, {.secret = options.cluster_key},
-                  addresses[loop.GenerateRandom() % addresses.size()]);
-  const RelayRequest request{.server = peer,
-                             .type = PeerPositionRequest::kType,
-                             .body = Encode(PeerPositionRequest{disk_id}),
-                             .timeout_us = ToMicroseconds(kCallTimeout)};
-  SF_CO_ASSIGN_OR_RETURN(const RelayReply reply, co_await channel.Call(request, deadline));
-  if (reply.error) co_return Status(ENOTCONN, reply.error->message);
-  co_return Decode<PeerPositionReply>(reply.body);
-}
 
-Task<Result<PositionPeers>> ListPeers(MetaClient& meta, ServerId self, bool asks_all_servers) {
-  const TimePoint deadline = meta.loop().Now() + kCallTimeout;
-  const GetPositionPeersRequest request{self};
-  if (!asks_all_servers) co_return co_await meta.Call(request, deadline);
-  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta.GetView(0s, deadline));
-  PositionPeers record;
-  for (const ServerInfo& server : view->servers) {
-    if (server.id != self) record.peers.push_back({server.id});
+ private:
+  // Whether the cluster has given up the disk of `peer`, or that has no position which etcd lacks.
+  bool IsExempt(const ServerInfo* peer) const {
+    if (peer == nullptr || peer->shard.is_rebuilt) return true;
+    if (asks_all_servers_) return IsGivenUp(*peer) && !peer->is_awaited;
+    return peer->expired_revision != 0 &&
+           peer->expired_revision <= registration_.published.view_revision;
   }
-  co_return record;
-}
+
+  bool HasEnoughAnswers() const {
+    if (asks_all_servers_) return false;
+    if (std::ranges::includes(given_up_peers_, pending_peers_)) return true;
+    const ClusterDomains domains(registration_.view);
+    std::set<DomainId> skipped;
+    for (const ServerId peer : pending_peers_) skipped.insert(domains.GetDomain(peer));
+    for (const ServerId peer : lossy_peers_) skipped.insert(domains.GetDomain(peer));
+    skipped.erase(domains.GetDomain(options_.server_id));
+    return skipped.size() <= kMaxSkippedDomainCount;
+  }
+
+  Task<> QueryDirectly(ServerId peer) {
+    for (Duration delay = kMinRetryDelay; pending_peers_.contains(peer);
+         delay = std::min(delay * 5 / 4, kMaxRetryDelay)) {
+      // After a failure, the next attempt follows.
+      std::ignore = co_await TryDirectQuery(peer);
+      co_await SleepFor(loop_, delay);
+    }
+  }
+
+  Task<Status> TryDirectQuery(ServerId peer) {
+    const Semaphore::Permit permit = co_await permits_.Acquire();
+    const TimePoint deadline = loop_.Now() + kCallTimeout;
+    // A peer that restarts may register another address.
+    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta_.GetView(kHeartbeatInterval, deadline));
+    const ServerInfo* info = view->FindServer(peer);
+    if (IsExempt(info)) {
+      FinishPeer(peer);
+      co_return Status();
+    }
+    if (IsGivenUp(*info) && given_up_peers_.insert(peer).second) answered_.NotifyAll();
+    if (info->IsActing()) co_return MakeNoDiskError(peer);
+    // With a server id, the channel would refuse a peer that is starting too.
+    Channel channel(loop_, network_, {.secret = options_.cluster_key}, info->address);
+    SF_CO_ASSIGN_OR_RETURN(const auto identity, co_await channel.WaitUntilConnected(deadline));
+    if (identity.server_id != peer)
+      co_return MakeError(ENOTCONN, "the peer is not server={}", peer);
+    SF_CO_ASSIGN_OR_RETURN(const auto reply, co_await channel.Call(request_, deadline));
+    co_return co_await AddAnswer(peer, reply);
+  }
+
+  Task<> QueryThroughRelays(ServerId peer) {
+    TaskScope attempts;
+    while (true) {
+      co_await SleepFor(loop_, kRelayInterval);
+      if (!pending_peers_.contains(peer)) break;
+      attempts.Spawn(TryRelayedQuery(peer), [](const Status& /*status*/) {});
+    }
+  }
+
+  // One attempt through a random live server. It reaches only a `peer` that is serving.
+  Task<Status> TryRelayedQuery(ServerId peer) {
+    const TimePoint deadline = loop_.Now() + kCallTimeout;
+    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta_.GetView(kHeartbeatInterval, deadline));
+    const ServerInfo* info = view->FindServer(peer);
+    std::vector<const ServerInfo*> relays;
+    for (const ServerInfo& relay : view->servers) {
+      if (relay.id != options_.server_id && relay.id != peer && relay.HasLiveDisk())
+        relays.push_back(&relay);
+    }
+    if (info == nullptr || !info->HasLiveDisk() || relays.empty())
+      co_return MakeError(ENOTCONN, "no server can relay to server={}", peer);
+    Channel channel(loop_, network_, {.secret = options_.cluster_key},
+                    relays[loop_.GenerateRandom() % relays.size()]->address);
+    const RelayRequest request{.server = peer,
+                               .type = PeerPositionRequest::kType,
+                               .body = Encode(request_),
+                               .timeout_us = ToMicroseconds(kCallTimeout)};
+    SF_CO_ASSIGN_OR_RETURN(const RelayReply reply, co_await channel.Call(request, deadline));
+    if (reply.error) co_return Status(ENOTCONN, reply.error->message);
+    SF_CO_ASSIGN_OR_RETURN(const auto answer, Decode<PeerPositionReply>(reply.body));
+    co_return co_await AddAnswer(peer, answer);
+  }
+
+  Task<Status> AddAnswer(ServerId peer, PeerPositionReply reply) {
+    position_ = std::max(position_, reply.position);
+    const TimePoint deadline = loop_.Now() + kCallTimeout;
+    SF_CO_ASSIGN_OR_RETURN(auto view, co_await meta_.GetView(kHeartbeatInterval, deadline));
+    // Only a view with the latest registration of the disk shows whether that was stale.
+    if (const ServerInfo* info = view->FindServer(peer);
+        info != nullptr && info->incarnation < reply.disk_incarnation) {
+      SF_CO_ASSIGN_OR_RETURN(view, co_await meta_.GetView(0s, deadline));
+    }
+    const ServerInfo* info = view->FindServer(peer);
+    if (pending_peers_.contains(peer) && info != nullptr &&
+        (info->is_degraded || (reply.has_lost_records && !info->is_live))) {
+      lossy_peers_.insert(peer);
+    }
+    FinishPeer(peer);
+    co_return Status();
+  }
+
+  void FinishPeer(ServerId peer) {
+    pending_peers_.erase(peer);
+    answered_.NotifyAll();
+  }
+
+  MetaClient& meta_;
+  EventLoop& loop_;
+  Network& network_;
+  const ServerOptions& options_;
+  const RegisterReply& registration_;
+  const bool asks_all_servers_;
+  const PeerPositionRequest request_;
+  LogPosition position_ = 0;
+  std::set<ServerId> pending_peers_;
+  std::set<ServerId> lossy_peers_;  // Their answers prove nothing.
+  std::set<ServerId> given_up_peers_;
+  Condition answered_;
+  Semaphore permits_;
+  TaskScope queries_;
+};
 
 }  // namespace
 
-Task<Result<PeerPositionReply>> PeerPositionTable::HandleRequest(PeerPositionRequest request) {
-  if (!is_loaded_) co_await LoadEntries();
-  if (request.position == 0 && !entries_.contains(request.disk_id)) co_return PeerPositionReply();
-  Entry& entry = entries_[request.disk_id];
-  entry.received_position = std::max(entry.received_position, request.position);
-  if (entry.saved_position < request.position) {
-    const Semaphore::Permit permit = co_await mutex_.Acquire();
-    if (entry.saved_position < request.position) SF_CO_RETURN_IF_ERROR(co_await SaveEntries());
-  }
-  co_return PeerPositionReply{entry.received_position};
-}
-
-Task<> PeerPositionTable::LoadEntries() {
-  const Semaphore::Permit permit = co_await mutex_.Acquire();
-  if (is_loaded_) co_return;
-  const std::string contents = co_await file_.Load();
-  is_loaded_ = true;
-  const auto saved = Decode<std::vector<PeerPositionRequest>>(AsBytes(contents));
-  if (!saved.ok()) co_return;
-  for (const auto& [disk_id, position] : *saved) entries_[disk_id] = {position, position};
-}
-
-Task<Status> PeerPositionTable::SaveEntries() {
-  std::vector<PeerPositionRequest> saved;
-  saved.reserve(entries_.size());
-  for (const auto& [disk_id, entry] : entries_) saved.push_back({disk_id, entry.received_position});
-  std::string contents(AsString(Encode(saved)));
-  SF_CO_RETURN_IF_ERROR(co_await file_.Save(std::move(contents)));
-  for (const auto& [disk_id, position] : saved) entries_[disk_id].saved_position = position;
-  co_return Status();
-}
-
 Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
-                                     const ServerOptions& options, std::uint64_t disk_id,
-                                     bool asks_all_servers) {
-  EventLoop& loop = meta.loop();
-  Result<PositionPeers> record = co_await ListPeers(meta, options.server_id, asks_all_servers);
-  while (!record.ok()) {
-    co_await SleepFor(loop, kRetryDelay);
-    record = co_await ListPeers(meta, options.server_id, asks_all_servers);
-  }
-  TimePoint deadline = options.accepts_data_loss ? loop.Now() + kCallTimeout : TimePoint::max();
-  LogPosition position = 0;
-  std::size_t answer_count = 0;
-  std::set<ServerId> pending_peers;
-  Condition answered(loop);
-  // Only the first answer of each peer counts.
-  const auto await_answer = [&](PositionPeer peer,
-                                Task<Result<PeerPositionReply>> query) -> Task<> {
-    const Result<PeerPositionReply> reply = co_await query;
-    if (!reply.ok() || pending_peers.erase(peer.server) == 0) co_return;
-    position = std::max(position, reply->position);
-    if (!asks_all_servers && reply->disk_id == peer.disk_id &&
-        ++answer_count > GetSkippablePeerCount(record->peers.size()))
-      deadline = std::min(deadline, loop.Now() + kLateAnswerTimeout);
-    answered.NotifyAll();
-  };
-  const auto query_directly = [&](PositionPeer peer) -> Task<> {
-    while (pending_peers.contains(peer.server)) {
-      co_await await_answer(
-          peer, QueryPeer(meta, network, options, peer.server, disk_id, asks_all_servers));
-      co_await SleepFor(loop, kRetryDelay);
-    }
-  };
-  const auto query_through_relays = [&](PositionPeer peer) -> Task<> {
-    TaskScope attempts;
-    while (true) {
-      co_await SleepFor(loop, kRelayInterval);
-      if (!pending_peers.contains(peer.server)) break;
-      attempts.Spawn(
-          await_answer(peer, QueryPeerThroughRelay(meta, network, options, peer.server, disk_id)));
-    }
-  };
-  TaskScope queries;
-  for (const PositionPeer& peer : record->peers) {
-    pending_peers.insert(peer.server);
-    queries.Spawn(query_directly(peer));
-    queries.Spawn(query_through_relays(peer));
-  }
-  for (TimePoint log_time = loop.Now() + kCallTimeout;
-       !pending_peers.empty() && loop.Now() < deadline;) {
-    if (loop.Now() >= log_time) {
-      spdlog::warn(
-          "server {}: waiting for {} of servers=[{}] to confirm that this disk is current. If "
-          "their disks are lost, start it with \"stripeflow server replace --accept-data-loss\"",
-          options.server_id, asks_all_servers ? "all" : "any", fmt::join(pending_peers, ","));
-      log_time = loop.Now() + 2 * kCallTimeout;
-    }
-    co_await answered.WaitUntil(std::min(deadline, log_time));
-  }
-  co_return position;
+                                     const ServerOptions& options,
+                                     const RegisterReply& registration, bool asks_all_servers) {
+  PositionQuery query(meta, network, options, registration, asks_all_servers);
+  co_return co_await query.Run();
 }
 
 Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,

@@ -2,12 +2,15 @@
 
 #include <set>
 
-#include "protocol/log_position_messages.h"
+#include "protocol/cluster_domains.h"
+#include "protocol/commit_messages.h"
 
 namespace stripeflow {
 namespace {
 
-// Without an answer for this long, a second peer gets the position too. It doubles for each further
+constexpr std::size_t kCopyCount = kCommitDomainCount - 1;
+constexpr std::size_t kMaxIdleChannelCount = 8;
+// Without an answer for this long, another peer gets the position too. It doubles for each further
 // one, since all disks may be busy.
 constexpr Duration kMinHedgeDelay = 50ms;
 constexpr Duration kMaxHedgeDelay = 400ms;
@@ -16,111 +19,133 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-PositionReplicator::PositionReplicator(EventLoop& loop, Network& network, const Store& store,
+PositionReplicator::PositionReplicator(EventLoop& loop, Network& network,
                                        const Membership& membership, const ServerOptions& options,
-                                       Callback on_progress)
+                                       LogPosition initial_position, Callback on_progress)
     : loop_(loop),
-      network_(network),
-      cluster_key_(options.cluster_key),
       membership_(membership),
       server_id_(options.server_id),
-      disk_id_(store.GetIdentity()->disk_id),
       on_progress_(std::move(on_progress)),
-      flushed_position_(store.GetPosition()),
-      replicated_position_(flushed_position_),
-      changed_(loop) {
+      requested_position_(initial_position),
+      replicated_position_(initial_position),
+      single_copy_position_(initial_position),
+      changed_(loop),
+      channels_(loop, network, {.secret = options.cluster_key}, kMaxIdleChannelCount) {
   NoteViewChange();
   tasks_.Spawn(ReplicatePositions());
 }
 
-void PositionReplicator::NoteFlush(LogPosition position) {
-  flushed_position_ = position;
+void PositionReplicator::RequestPosition(LogPosition position) {
+  requested_position_ = std::max(requested_position_, position);
   changed_.NotifyAll();
 }
 
 void PositionReplicator::NoteViewChange() {
   const ClusterView& view = membership_.view();
-  // If all servers have the same name, each disk is a domain.
-  const bool has_domains = view.CountDomains() > 1;
-  const auto get_domain = [&](ServerId id) { return has_domains ? view.GetDomain(id) : id; };
+  const ClusterDomains cluster_domains(view);
   std::set<DomainId> domains;
   std::size_t own_index = 0;
   peers_.clear();
   for (const ServerInfo& server : view.servers) {
     if (server.id < server_id_) ++own_index;
-    if (!server.HasLiveDisk() || get_domain(server.id) == get_domain(server_id_)) continue;
-    peers_.push_back(server.id);
-    domains.insert(get_domain(server.id));
+    const DomainId domain = cluster_domains.GetDomain(server.id);
+    if (!server.HasLiveDisk() || domain == cluster_domains.GetDomain(server_id_)) continue;
+    peers_.push_back({server.id, domain});
+    domains.insert(domain);
   }
   // This spreads the load.
   if (!peers_.empty())
     std::rotate(peers_.begin(), peers_.begin() + own_index % peers_.size(), peers_.end());
   peer_domain_count_ = domains.size();
+  stored_positions_.clear();  // The domains may have changed.
+  channels_.Update(view);
   changed_.NotifyAll();
 }
 
 Task<> PositionReplicator::ReplicatePositions() {
   while (true) {
-    while (replicated_position_ >= flushed_position_) co_await changed_.Wait();
-    co_await ReplicatePosition(flushed_position_);
+    while (replicated_position_ >= requested_position_) co_await changed_.Wait();
+    TimePoint wake_time = StartRequests();
+    if (peer_domain_count_ < kCopyCount && single_copy_position_ < requested_position_) {
+      TimePoint silence_time = TimePoint::min();
+      for (const Peer& peer : peers_) {
+        const auto sent = send_times_.find(peer.id);
+        silence_time =
+            std::max(silence_time,
+                     sent == send_times_.end() ? TimePoint::max() : sent->second + kSilenceTimeout);
+      }
+      if (loop_.Now() < silence_time) {
+        wake_time = std::min(wake_time, silence_time);
+      } else {
+        single_copy_position_ = requested_position_;
+        on_progress_();
+      }
+    }
+    co_await changed_.WaitUntil(wake_time);
   }
 }
 
-Task<> PositionReplicator::ReplicatePosition(LogPosition position) {
-  const auto is_idle = [this](ServerId peer) { return !send_times_.contains(peer); };
-  const auto is_silent = [&](ServerId peer) {
-    return !is_idle(peer) && loop_.Now() >= send_times_.at(peer) + kSilenceTimeout;
+TimePoint PositionReplicator::StartRequests() {
+  TimePoint wake_time = TimePoint::max();
+  std::set<DomainId> domains;
+  Duration hedge_delay = kMinHedgeDelay;
+  for (const Peer& peer : peers_) {
+    if (domains.size() == kCopyCount) break;
+    if (domains.contains(peer.domain)) continue;
+    if (stored_positions_[peer.domain] < requested_position_) {
+      if (!send_times_.contains(peer.id)) {
+        send_times_[peer.id] = loop_.Now();
+        tasks_.Spawn(SendToPeer(peer));
+      }
+      const TimePoint hedge_time = send_times_.at(peer.id) + hedge_delay;
+      if (loop_.Now() >= hedge_time) {
+        hedge_delay = std::min(2 * hedge_delay, kMaxHedgeDelay);
+        continue;
+      }
+      wake_time = std::min(wake_time, hedge_time);
+    }
+    domains.insert(peer.domain);
+  }
+  return wake_time;
+}
+
+Task<> PositionReplicator::SendToPeer(Peer peer) {
+  co_await YieldToLoop(loop_);  // The caller iterates over the peers.
+  const auto is_current = [&peer](const Peer& other) {
+    return other.id == peer.id && other.domain == peer.domain;
   };
-  TimePoint hedge_time = loop_.Now();
-  for (Duration delay = kMinHedgeDelay; replicated_position_ < position;) {
-    if (peer_domain_count_ < 2 && std::ranges::all_of(peers_, is_silent)) break;
-    if (loop_.Now() >= hedge_time) {
-      const auto peer = std::ranges::find_if(peers_, is_idle);
-      if (peer != peers_.end()) tasks_.Spawn(SendToPeer(*peer));
-      hedge_time = loop_.Now() + std::exchange(delay, std::min(2 * delay, kMaxHedgeDelay));
-    }
-    co_await changed_.WaitUntil(hedge_time);
-  }
-  RaisePosition(position);
-}
-
-Task<> PositionReplicator::SendToPeer(ServerId peer) {
-  send_times_[peer] = loop_.Now();
-  while (std::ranges::count(peers_, peer) != 0) {
-    const LogPosition position = flushed_position_;
-    const Status status = co_await StorePosition(peer, position);
-    if (status.ok() && position > replicated_position_) {
-      std::rotate(peers_.begin(), std::ranges::find(peers_, peer), peers_.end());
-      RaisePosition(position);
-    }
+  while (std::ranges::any_of(peers_, is_current)) {
+    const LogPosition position = requested_position_;
+    const Status status = co_await StorePosition(peer.id, position);
+    if (status.ok() && std::ranges::any_of(peers_, is_current)) RecordCopy(peer.domain, position);
     if (status.ok()) break;
-    channels_.erase(peer);
     co_await SleepFor(loop_, kRetryDelay);
   }
-  send_times_.erase(peer);
+  send_times_.erase(peer.id);
+  changed_.NotifyAll();
 }
 
 Task<Status> PositionReplicator::StorePosition(ServerId peer, LogPosition position) {
-  const ServerInfo& info = *membership_.view().FindServer(peer);
-  const Incarnation incarnation = info.incarnation;
-  std::unique_ptr<Channel>& channel = channels_[peer];
-  if (!channel || channel->address() != info.address)
-    channel = std::make_unique<Channel>(loop_, network_, Credentials{.secret = cluster_key_},
-                                        info.address);
-  const TimePoint deadline = loop_.Now() + membership_.view().settings.GetLeaseDuration();
-  SF_CO_ASSIGN_OR_RETURN(const auto identity, co_await channel->WaitUntilConnected(deadline));
-  if (identity.server_id != peer) co_return MakeError(ENOTCONN, "the peer is not server={}", peer);
-  const PeerPositionRequest request{disk_id_, position};
-  SF_CO_ASSIGN_OR_RETURN(const PeerPositionReply reply, co_await channel->Call(request, deadline));
-  if (reply.disk_incarnation == incarnation) co_return Status();
-  co_return MakeError(ENOTCONN, "server={} has disk_incarnation={}, expected {}", peer,
-                      reply.disk_incarnation, incarnation);
+  const ClusterView& view = membership_.view();
+  const std::shared_ptr<Channel> channel = channels_.GetChannel(*view.FindServer(peer));
+  const CommitRequest request{.positions = {{server_id_, position}}};
+  const Result<CommitReply> reply =
+      co_await channel->Call(request, loop_.Now() + view.settings.GetLeaseDuration() / 2);
+  if (reply.status().code() == ETIMEDOUT) channel->Disconnect("no reply");
+  SF_CO_RETURN_IF_ERROR(reply);
+  if (reply->fenced_positions.empty()) co_return Status();
+  co_return MakeError(kFencedError, "server={} has registered again", server_id_);
 }
 
-void PositionReplicator::RaisePosition(LogPosition position) {
-  if (position <= replicated_position_) return;
-  replicated_position_ = position;
-  changed_.NotifyAll();
+void PositionReplicator::RecordCopy(DomainId domain, LogPosition position) {
+  LogPosition& stored = stored_positions_[domain];
+  stored = std::max(stored, position);
+  std::vector<LogPosition> positions;
+  for (const auto& entry : stored_positions_) positions.push_back(entry.second);
+  std::ranges::sort(positions, std::greater());
+  single_copy_position_ = std::max(single_copy_position_, position);
+  if (positions.size() >= kCopyCount)
+    replicated_position_ = std::max(replicated_position_, positions[kCopyCount - 1]);
   on_progress_();
 }
 

@@ -2,47 +2,54 @@
 
 #include <map>
 
-#include "net/channel.h"
+#include "meta_client/channel_table.h"
 #include "server/membership/membership.h"
 
 namespace stripeflow {
 
-// Stores each log position on the disk of a server in another domain. Without parity, that is the
-// only record of a write that outlasts the rollback of both its disk and etcd (docs/restore.md).
+// Stores this server's log position in other failure domains, as a commit record without marks.
 class PositionReplicator {
  public:
-  // `on_progress` runs when replicated_position has risen.
-  PositionReplicator(EventLoop& loop, Network& network, const Store& store,
-                     const Membership& membership, const ServerOptions& options,
+  // Positions up to `initial_position` need no copy. `on_progress` runs when a position has risen.
+  PositionReplicator(EventLoop& loop, Network& network, const Membership& membership,
+                     const ServerOptions& options, LogPosition initial_position,
                      Callback on_progress);
 
-  void NoteFlush(LogPosition position);
+  void RequestPosition(LogPosition position);
   void NoteViewChange();
-  // It also rises if no peer can store the position, so that one domain blocks no other.
+  // With this server's own, kCommitDomainCount domains have it.
   LogPosition replicated_position() const { return replicated_position_; }
+  // Another domain has it. With only one other domain it also rises while that is silent, so that
+  // one domain blocks no other.
+  LogPosition single_copy_position() const { return single_copy_position_; }
 
  private:
+  struct Peer {
+    ServerId id = 0;
+    DomainId domain = 0;
+  };
+
   Task<> ReplicatePositions();
-  Task<> ReplicatePosition(LogPosition position);
-  Task<> SendToPeer(ServerId peer);
+  // Sends the requested position to the first peers that are not overdue. Returns when the next
+  // request becomes overdue.
+  TimePoint StartRequests();
+  Task<> SendToPeer(Peer peer);
   Task<Status> StorePosition(ServerId peer, LogPosition position);
-  void RaisePosition(LogPosition position);
+  void RecordCopy(DomainId domain, LogPosition position);
 
   EventLoop& loop_;
-  Network& network_;
-  const SecretKey cluster_key_;
   const Membership& membership_;
   const ServerId server_id_;
-  const std::uint64_t disk_id_;
   Callback on_progress_;
-  LogPosition flushed_position_;
+  LogPosition requested_position_;
   LogPosition replicated_position_;
-  std::vector<ServerId> peers_;  // The live ones of other domains, the preferred one first.
+  LogPosition single_copy_position_;
+  std::vector<Peer> peers_;  // The live ones of other domains, in the order of preference.
   std::size_t peer_domain_count_ = 0;
+  std::map<DomainId, LogPosition> stored_positions_;
   std::map<ServerId, TimePoint> send_times_;  // Of the unanswered requests.
   Condition changed_;
-  // Without a server id, which would refuse a peer that is starting and waits for this server.
-  std::map<ServerId, std::unique_ptr<Channel>> channels_;
+  ChannelTable channels_;
   TaskScope tasks_;
 };
 

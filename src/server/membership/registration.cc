@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/socket_address.h"
+#include "protocol/log_position_messages.h"
 #include "protocol/shard_map.h"
 #include "server/membership/peer_positions.h"
 #include "server/membership/witness_recorder.h"
@@ -118,17 +119,21 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
   request.disk_id = identity.disk_id;
   SF_CO_ASSIGN_OR_RETURN(RegisterReply reply,
                          co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
-  // Only after the registration is the previous incarnation certain to send no further position.
+  // The query follows the registration, since it fences the earlier incarnations.
   LogPosition peer_position = 0;
   // Until the repair that a restore of etcd orders has ended, any server may have the last
   // position.
   const bool follows_restore = view.settings.redundancy == Redundancy::kNone && reply.repair &&
                                reply.disk_state != DiskState::kStale &&
                                reply.view.restore_state != RestoreState::kNone;
-  if ((follows_restore || reply.disk_state == DiskState::kUnclean) && !request.is_returning) {
-    peer_position =
-        co_await QueryPeerPositions(meta, network, options, identity.disk_id, follows_restore);
+  if ((follows_restore || reply.disk_state == DiskState::kUnclean) && !request.is_returning &&
+      options.queries_peer_positions) {
+    peer_position = co_await QueryPeerPositions(meta, network, options, reply, follows_restore);
   }
+  // The pending repair already covers what earlier incarnations have acknowledged.
+  if (!follows_restore && reply.repair &&
+      GetIncarnation(peer_position) < reply.repair->stale_incarnation)
+    peer_position = 0;
   while (peer_position > request.position && reply.disk_state != DiskState::kStale) {
     const PublishPositionRequest publication{options.server_id, reply.incarnation, peer_position};
     std::ignore = co_await meta.Call(publication, meta.loop().Now() + kCallTimeout);

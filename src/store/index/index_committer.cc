@@ -52,15 +52,6 @@ void IndexCommitter::Enqueue(FlushedBatches flushed) {
   StartUpdate();
 }
 
-void IndexCommitter::SetPositionLimit(LogPosition position) {
-  position_limit_ = position;
-  StartUpdate();
-}
-
-bool IndexCommitter::CanCommitNextFlush() const {
-  return !queued_.empty() && queued_.front().batches.back().header.position() <= position_limit_;
-}
-
 void IndexCommitter::EnqueueUnlogged(Record record, Promise<Status> done) {
   if (!failure_.ok()) return done.Set(failure_);
   unlogged_.push_back({std::move(record), std::move(done)});
@@ -69,14 +60,14 @@ void IndexCommitter::EnqueueUnlogged(Record record, Promise<Status> done) {
 
 void IndexCommitter::StartUpdate() {
   if (is_running_ || !failure_.ok()) return;
-  if (!CanCommitNextFlush() && unlogged_.empty() && !is_purging()) return;
+  if (queued_.empty() && unlogged_.empty() && !is_purging()) return;
   is_running_ = true;
   const auto update = std::make_shared<Update>();
   if (!unlogged_.empty()) {
     update->unlogged = unlogged_.front().record;
   } else {
-    was_last_update_purge_ = is_purging() && (!CanCommitNextFlush() || !was_last_update_purge_);
-    for (; !was_last_update_purge_ && CanCommitNextFlush(); queued_.pop_front()) {
+    was_last_update_purge_ = is_purging() && (queued_.empty() || !was_last_update_purge_);
+    for (; !was_last_update_purge_ && !queued_.empty(); queued_.pop_front()) {
       std::ranges::move(queued_.front().batches, std::back_inserter(update->flushed.batches));
       std::ranges::move(queued_.front().tickets, std::back_inserter(update->flushed.tickets));
     }

@@ -23,8 +23,6 @@ class IndexCommitter {
     virtual void HandleFailure(const Status& status) = 0;
   };
 
-  static constexpr LogPosition kNoLimit = UINT64_MAX;
-
   IndexCommitter(Executor& executor, Index& index, const index_queries::Summary& summary,
                  SegmentTable& segments, Listener& listener);
 
@@ -45,8 +43,6 @@ class IndexCommitter {
   bool is_index_read_only() const { return is_index_read_only_; }
   void set_index_read_only(bool is_read_only) { is_index_read_only_ = is_read_only; }
   void Enqueue(FlushedBatches flushed);
-  // Flushes that end after `position` stay queued.
-  void SetPositionLimit(LogPosition position);
   // See Store::ApplyWithoutLogging.
   void EnqueueUnlogged(Record record, Promise<Status> done);
 
@@ -57,7 +53,6 @@ class IndexCommitter {
     Promise<Status> done;
   };
 
-  bool CanCommitNextFlush() const;
   void StartUpdate();
   void FinishUpdate(Update& update);
   void RecordChanges(const IndexChanges& changes);
@@ -67,7 +62,6 @@ class IndexCommitter {
   Listener& listener_;
   const std::shared_ptr<IndexUpdater> updater_;
   std::deque<FlushedBatches> queued_;
-  LogPosition position_limit_ = kNoLimit;
   std::deque<UnloggedRecord> unlogged_;
   Status failure_;
   bool is_running_ = false;

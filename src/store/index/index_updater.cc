@@ -158,24 +158,20 @@ Status IndexUpdater::ApplyBatch(const LogBatch& batch) {
     SF_RETURN_IF_ERROR(
         ApplyEntry(header.entries[index], batch.addresses[index], header.position()));
   }
-  ReportLatestMarks(header.entries);
+  ReportWriteTimes(header.entries);
   Save(MakeKey(KeySpace::kHead), IndexHead{header.log_id, header.next});
   changes_.cursor = header.next;
   return {};
 }
 
-// Runs after the whole batch, because its marks follow its fragments.
-void IndexUpdater::ReportLatestMarks(const std::vector<LogEntry>& entries) {
+// Runs after the whole batch, so that each update learns of the times that are durable with it.
+void IndexUpdater::ReportWriteTimes(const std::vector<LogEntry>& entries) {
   auto outcome = changes_.outcomes.end() - std::ssize(entries);
   for (const LogEntry& entry : entries) {
     Result<Commit>& commit = *outcome++;
     const auto* update = std::get_if<UpdateFile>(&entry.record);
     if (update != nullptr && commit.ok() && files_.contains(update->file))
       commit->write_time_ns = files_.at(update->file).entry.state.GetWriteTime();
-    const auto* put = std::get_if<PutFragment>(&entry.record);
-    if (put == nullptr || entry.source || !commit.ok()) continue;
-    const FileState& state = files_.at(put->file).entry.state;
-    commit->latest_mark = state.GetLatestMark(put->entry.fragment.home);
   }
 }
 

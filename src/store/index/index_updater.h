@@ -57,7 +57,7 @@ class IndexUpdater {
   void AddUsage(const DataAddress& address, std::int64_t charge);
 
   Status ApplyBatch(const LogBatch& batch);
-  void ReportLatestMarks(const std::vector<LogEntry>& entries);
+  void ReportWriteTimes(const std::vector<LogEntry>& entries);
   Status ApplyEntry(const LogEntry& entry, const DataAddress& address, LogPosition position);
   template <typename Stored>
   Status MoveData(const LogEntry& entry, const DataAddress& address);

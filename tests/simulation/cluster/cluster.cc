@@ -130,6 +130,13 @@ void Cluster::ResetPublishedPosition(ServerId id, LogPosition position) {
     transaction.puts.push_back({key, meta::EncodeValue(progress)});
   }
   SF_CHECK(metas_[0]->database().Apply(transaction).ok());
+  servers_[id]->SkipNextPositionQuery();
+}
+
+void Cluster::PublishPosition(ServerPosition published) {
+  const std::string key = meta::kLogPositions.GetKey(published.server);
+  const LogPosition position = std::max(published.position, ReadEtcdValue<LogPosition>(key));
+  SF_CHECK(metas_[0]->database().Apply({.puts = {{key, meta::EncodeValue(position)}}}).ok());
 }
 
 void Cluster::RestoreEtcd(const MemoryDatabase& backup) {

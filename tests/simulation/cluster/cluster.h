@@ -58,6 +58,8 @@ class Cluster : public Environment {
   // Lowers the position that etcd has for the server, as if only peers that do not answer had a
   // later one. A rollback to `position` then looks like a crash.
   void ResetPublishedPosition(ServerId id, LogPosition position);
+  // Raises the position that etcd has for the server.
+  void PublishPosition(ServerPosition published);
   // Returns the default value for a missing key.
   template <typename T>
   T ReadEtcdValue(const std::string& key) const {

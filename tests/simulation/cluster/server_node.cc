@@ -18,7 +18,6 @@ ServerNode::ServerNode(Environment& environment, std::string host, ServerId id)
   }
   options_.lock_id = this->host();
   options_.snapshot_file = &snapshot_file_;
-  options_.peer_position_file = &peer_position_file_;
   options_.stall_timeout = environment.config.stall_timeout;
   options_.scan_page_size = environment.config.scan_page_size;
   options_.reserve_policy = environment.config.reserve_policy;
@@ -88,6 +87,7 @@ Task<Status> ServerNode::ServeDrive() {
   Task<Result<std::unique_ptr<Store>>> open =
       OpenStore(loop, drive_.OpenDevices(loop), store_options_);
   SF_CO_ASSIGN_OR_RETURN(store_, co_await open);
+  options_.queries_peer_positions = !std::exchange(skips_position_query_, false);
   server_ = std::make_unique<StorageServer>(loop, process().network(), *store_, options_);
   co_return co_await server_->Run();
 }

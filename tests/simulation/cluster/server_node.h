@@ -32,6 +32,8 @@ class ServerNode final : public Node {
   void InjectIoErrors(double simulator::DriveOptions::*field, double probability);
   // Like SIGTERM.
   void RequestStop();
+  // The next start does not ask the peers for its log position.
+  void SkipNextPositionQuery() { skips_position_query_ = true; }
   // Kills the server and replaces the contents of its drive.
   void ReplaceDrive(simulator::DriveContents contents);
   // Replaces them when the running process has closed its store, and is about to open it again.
@@ -49,11 +51,11 @@ class ServerNode final : public Node {
   simulator::Drive drive_;
   std::optional<simulator::DriveContents> next_contents_;
   MemorySnapshotFile snapshot_file_{drive_.contents().membership_snapshot};
-  MemorySnapshotFile peer_position_file_{drive_.contents().peer_positions};
   ServerOptions options_;
   StoreOptions store_options_;
   std::optional<Status> exit_status_;
   bool has_had_io_errors_ = false;
+  bool skips_position_query_ = false;
   simulator::Scheduler::EventId exit_event_ = 0;
   std::unique_ptr<Store> store_;
   std::unique_ptr<StorageServer> server_;

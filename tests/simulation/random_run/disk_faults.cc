@@ -57,6 +57,8 @@ Task<> FaultInjector::InjectIoErrors(double DriveOptions::*probability) {
 bool FaultInjector::BeginDiskLoss(ServerId id) {
   if (plan_.damage == Damage::kBeyondRedundancy) {
     cluster_.history.allowances().has_lost_data = true;
+    ++disk_loss_count_;
+    if (unpublished_loss_) cluster_.PublishPosition(*std::exchange(unpublished_loss_, {}));
     return true;
   }
   if (repairing_server_ != kNoServer &&
@@ -137,12 +139,18 @@ bool FaultInjector::IsDamageRepairable() const {
          plan_.damage != Damage::kBeyondRedundancy;
 }
 
-// During a metadata outage only peers have the position, and other faults may take them all away.
-bool FaultInjector::IsLossDetectable(const ServerNode& server) const {
-  const LogPosition position =
-      std::max(ReadHeartbeatPosition(cluster_, server.id()),
-               cluster_.ReadEtcdValue<LogPosition>(meta::kLogPositions.GetKey(server.id())));
-  return server.store() != nullptr && server.store()->GetPosition() <= position;
+// Only commit records may have the position. Beyond the redundancy, further losses may take them
+// all, and an accepted loss ends the wait for them, so a heartbeat then precedes the fault.
+void FaultInjector::KeepLossDetectable(ServerNode& server) {
+  const ServerPosition loss{server.id(), server.store()->GetPosition()};
+  cluster_.coverage.Add("disk.unpublished_rollbacks",
+                        loss.position > ReadHeartbeatPosition(cluster_, server.id()));
+  if (plan_.damage != Damage::kBeyondRedundancy) return;
+  if (disk_loss_count_ == 1 && plan_.cluster.redundancy == Redundancy::kNone) {
+    unpublished_loss_ = loss;
+  } else {
+    cluster_.PublishPosition(loss);
+  }
 }
 
 Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
@@ -157,12 +165,13 @@ Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
   if (!reservation || cluster_.servers()[server.id()].get() != &server) co_return;
   // A server that has failed over is not scanned.
   const bool may_be_undetected = IsDamageRepairable() && !plan_.cluster.has_failover;
-  if (!may_be_undetected && !IsLossDetectable(server)) co_return;
+  if (!may_be_undetected && server.store() == nullptr) co_return;
   if (!BeginDiskLoss(server.id())) co_return;
+  if (server.store() != nullptr) KeepLossDetectable(server);
   if (random_.Draw(0.5)) server.CutPower();
   if (random_.Draw(0.3)) snapshot = RestorePartially(server, snapshot);
   server.ReplaceDrive(std::move(snapshot));
-  // etcd loses the positions since the last heartbeat, so only the peers' records reveal the loss.
+  // The positions since the last heartbeat are ignored, so only the peers' groups reveal the loss.
   const bool hides_rollback = may_be_undetected &&
                               ReadHeartbeatPosition(cluster_, server.id()) <= snapshot_position &&
                               random_.Draw(0.75);
@@ -238,7 +247,7 @@ Task<> FaultInjector::ReplaceServer() {
 Task<> FaultInjector::FlipBits() {
   ServerNode& server = *cluster_.servers()[flipping_server_];
   const Reservation reservation = Reserve(server);
-  if (!reservation || !IsLossDetectable(server)) co_return;
+  if (!reservation || server.store() == nullptr) co_return;
   simulator::BlockDevice& log = server.drive().contents().log;
   const simulator::BlockDevice earlier_log = log;
   Allowances& allowances = cluster_.history.allowances();

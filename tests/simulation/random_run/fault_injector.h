@@ -33,7 +33,8 @@ class FaultInjector {
   Task<> InjectFaults();
   Task<> SuperviseServers();
   bool IsDamageRepairable() const;
-  bool IsLossDetectable(const ServerNode& server) const;
+  // Call it before the rollback of a running server's disk.
+  void KeepLossDetectable(ServerNode& server);
   Task<> WatchRepairs();
   void HandleServerExit(ServerNode& server);
   bool IsPredecessorRunning(ServerId id) const;
@@ -123,6 +124,8 @@ class FaultInjector {
   std::vector<FaultKind> kinds_;
   std::set<const Node*> reserved_nodes_;  // Never iterated.
   const ServerId flipping_server_;
+  std::size_t disk_loss_count_ = 0;  // Only beyond the redundancy.
+  std::optional<ServerPosition> unpublished_loss_;
   ServerId repairing_server_ = kNoServer;  // Its domain has lost a disk and is not healthy yet.
   std::size_t pending_cancellation_count_ =
       0;  // Of drains. The operator starts no restore meanwhile.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "protocol/commit_messages.h"
 #include "unit/server/server_fixture.h"
 
 namespace stripeflow {
@@ -328,7 +329,7 @@ TEST_F(OverloadTest, WriteBacklogDelaysNeitherReadsNorControlCallsNorParity) {
   simulator_.RunFor(100ms);
   EXPECT_EQ(Read(1000 * kCallSize, 4), "data");
   EXPECT_EQ(GetSize(), 1000 * kCallSize + 4);
-  EXPECT_TRUE(Run(client_.Call(MarkRequest{file_, {{0, MakeStamp(1, 0), 1}}})).ok());
+  EXPECT_TRUE(Run(client_.Call(CommitRequest{file_, {{0, MakeStamp(1, 0), 1}}})).ok());
   WriteRequest parity_request = MakeWriteRequest(file_, 1);
   parity_request.is_parity = true;
   RawStream parity(client_.channel());

@@ -7,9 +7,8 @@
 namespace stripeflow {
 namespace {
 
-ServerOptions WithHost(ServerOptions options, const std::string& host, SnapshotFile& snapshot_file,
-                       SnapshotFile& peer_position_file) {
-  options.peer_position_file = &peer_position_file;
+ServerOptions WithHost(ServerOptions options, const std::string& host,
+                       SnapshotFile& snapshot_file) {
   options.snapshot_file = &snapshot_file;
   options.listen_address = host + ":7000";
   options.lock_id = host;
@@ -31,9 +30,8 @@ ServerProcess::ServerProcess(simulator::Simulator& simulator, const std::string&
       store(*simulator.RunTask(
           OpenStore(process.loop(), drive.OpenDevices(process.loop()), store_options))),
       snapshot_file(drive.contents().membership_snapshot),
-      peer_position_file(drive.contents().peer_positions),
       server(process.loop(), process.network(), *store,
-             WithHost(std::move(options), host, snapshot_file, peer_position_file)) {
+             WithHost(std::move(options), host, snapshot_file)) {
   scope.Spawn(server.Run(), [this](Status status) { outcome = std::move(status); });
 }
 

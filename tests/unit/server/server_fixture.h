@@ -28,7 +28,6 @@ struct ServerProcess {
   simulator::Process process;
   std::unique_ptr<Store> store;
   MemorySnapshotFile snapshot_file;
-  MemorySnapshotFile peer_position_file;
   StorageServer server;
   std::optional<Status> outcome;  // Of Run.
   TaskScope scope;

@@ -1,3 +1,4 @@
+#include "protocol/commit_messages.h"
 #include "protocol/fence_messages.h"
 #include "protocol/query_messages.h"
 #include "server/control/size_watch_table.h"
@@ -28,6 +29,13 @@ class SizeWatchTest : public ServerFixture {
       SF_CO_ASSIGN_OR_RETURN(reply, co_await client.Call(request));
     }
     co_return ack;
+  }
+
+  Task<Result<WriteAck>> CommitMark(SizeMark mark) {
+    CommitRequest request{.file = file_};
+    request.marks.push_back(mark);
+    SF_CO_ASSIGN_OR_RETURN(const CommitReply reply, co_await client_.Call(request));
+    co_return reply.ack;
   }
 
   Task<Result<WriteAck>> WriteWithMark(RawClient& client, std::uint64_t offset) {
@@ -70,8 +78,7 @@ TEST_F(SizeWatchTest, AnExtendingFlowWaitsForTheWatcher) {
 
 TEST_F(SizeWatchTest, AnExtendingMarkWaitsForTheWatcher) {
   const SizeMark mark{.version = Run(client_.Call(VersionRequest{file_}))->mark_version, .end = 11};
-  ExpectToWaitForWatcher(
-      RunAndWaitForWatchers(client_, client_.Call(MarkRequest{.file = file_, .marks = {mark}})));
+  ExpectToWaitForWatcher(RunAndWaitForWatchers(client_, CommitMark(mark)));
 }
 
 TEST_F(SizeWatchTest, ATruncateWaitsForTheWatcher) {

@@ -1,3 +1,4 @@
+#include "protocol/commit_messages.h"
 #include "unit/server/server_fixture.h"
 
 namespace stripeflow {
@@ -185,7 +186,7 @@ TEST_F(WriteFlowTest, WriteToFullDiskDoesNotExtendFile) {
 TEST_F(WriteFlowTest, MarkFromBeforeTruncateDoesNotExtendFile) {
   const VersionGrant early_grant = *Run(client_.Call(VersionRequest{file_}));
   TruncateFile(10);
-  ASSERT_TRUE(Run(client_.Call(MarkRequest{file_, {{0, early_grant.mark_version, 100}}})).ok());
+  ASSERT_TRUE(Run(client_.Call(CommitRequest{file_, {{0, early_grant.mark_version, 100}}})).ok());
   EXPECT_EQ(GetSize(), 10U);
   Write(20, "x");
   EXPECT_EQ(GetSize(), 21U);
@@ -194,7 +195,8 @@ TEST_F(WriteFlowTest, MarkFromBeforeTruncateDoesNotExtendFile) {
 TEST_F(WriteFlowTest, DependencyOnEarlierIncarnationIsFenced) {
   CutServerPower();
   ASSERT_TRUE(StartServer().ok());
-  const MarkRequest request{file_, {{0, MakeStamp(1, 0), 100}}, {{.server = 0, .incarnation = 1}}};
+  const CommitRequest request{
+      file_, {{0, MakeStamp(1, 0), 100}}, {{.server = 0, .incarnation = 1}}};
   EXPECT_EQ(Run(client_.Call(request)).status().code(), kFencedError);
   EXPECT_EQ(GetSize(), 0U);
 }
