@@ -87,7 +87,14 @@ class PausedHomeReadAheadTest : public ReadAheadTest {
 };
 SF_INSTANTIATE_REDUNDANCY_TEST(PausedHomeReadAheadTest);
 
-TEST_P(PausedHomeReadAheadTest, AReaderThatWaitsForSecondsFetchesEachByteOnce) {
+// With failover, a home that is paused again and again may give up its shard.
+class PausedHomeWithoutFailoverTest : public PausedHomeReadAheadTest {
+ protected:
+  PausedHomeWithoutFailoverTest() { config_.has_failover = false; }
+};
+SF_INSTANTIATE_REDUNDANCY_TEST(PausedHomeWithoutFailoverTest);
+
+TEST_P(PausedHomeWithoutFailoverTest, AReaderThatWaitsForSecondsFetchesEachByteOnce) {
   EXPECT_LE(ReadWithPauses(6s), kFileSize + 2 * kStripeSize);
 }
 
@@ -136,6 +143,7 @@ class LargeCallReadAheadTest : public ReadAheadTest {
       });
       if (time != Duration::zero()) ++wait_count;
       EXPECT_TRUE(data == scenario_->Read(*file_, request, kWriter));
+      scenario_->RunFor(20ms);  // The fetches that the request has started arrive.
     }
     return wait_count;
   }
