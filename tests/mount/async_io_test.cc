@@ -151,6 +151,31 @@ TEST_P(AsyncIoTest, OverwritesSeeksAndTheAppendsOfTwoMountsKeepAllRecords) {
   EXPECT_EQ(text, "-" + std::string(kHeaderSize - 1, 'h') + std::string(other_count, 'o'));
 }
 
+TEST_P(AsyncIoTest, ManyLargeCallsKeepTheirBytes) {
+  constexpr std::size_t kCallCount = 32;
+  constexpr std::size_t kCallSize = 300 * kKiB;
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  const std::string text = GenerateText(kCallCount * kCallSize, 1);
+  std::string buffer(text.size(), '\0');
+  CallQueue queue(GetParam());
+  for (const bool is_write : {true, false}) {
+    // All calls are then in progress at once, on several event loops.
+    cluster().Pause(Server(0));
+    for (std::size_t offset = 0; offset < text.size(); offset += kCallSize) {
+      if (is_write) {
+        queue.SubmitWrite(file, static_cast<off_t>(offset), {&text[offset], kCallSize});
+      } else {
+        queue.SubmitRead(file, static_cast<off_t>(offset), {&buffer[offset], kCallSize});
+      }
+    }
+    cluster().Resume(Server(0));
+    for (std::size_t count = 0; count < kCallCount; ++count)
+      EXPECT_EQ(queue.WaitForResult(), kCallSize);
+  }
+  EXPECT_TRUE(buffer == text);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text);
+}
+
 INSTANTIATE_TEST_SUITE_P(Interfaces, AsyncIoTest,
                          ::testing::Values(IoInterface::kLibaio, IoInterface::kIoUring));
 
