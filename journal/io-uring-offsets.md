@@ -10,7 +10,7 @@ The requests equal those of correct calls. Release 0.4.0 refused the ones that i
 
 | Option | Verdict |
 |---|---|
-| `FUSE_ASYNC_DIO` | Not built. It does not advance the file offset, and a request then outlives its thread's call and the inode's lock. It does end partial transfers, so `RingCallTracker` can go if the flag is set later. |
+| `FUSE_ASYNC_DIO` | It does not advance the file offset. It does end partial transfers, so a mount with [async I/O](async-io.md) needs no `RingCallTracker`. |
 | Refuse all io_uring calls on those kernels | Exact, but fio and every program with explicit offsets would fail. Kept where `/proc` shows nothing. |
 | Admit an unknown request, and refuse a second one at its offset | Not built. The file offset is wrong after the first, and a program that rewrites a block fails. |
 | Accept any fitting entry or descriptor as evidence | Built first. It let a call at offset -1 pass by an older entry: see below. Kept for `O_DIRECT`. |

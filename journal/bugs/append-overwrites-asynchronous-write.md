@@ -9,4 +9,6 @@ size. And since a request could belong to an earlier call of its thread, the mou
 **Fix.** [Without `FUSE_ASYNC_DIO`](io-uring-file-offset.md), every write holds the lock and its thread until the last reply.
 The ordering of concurrent requests and the read of `/proc/PID/maps` are deleted.
 
+Mounts with [async I/O](../async-io.md#the-four-losses) have the flag again, and another fix.
+
 **Test.** `AppendTest.AnAppendFollowsAWriteDuringWhichTheInflationEnded`.

@@ -8,4 +8,6 @@ copy of the size. The mount had counted the call's first request into that copy,
 
 **Fix.** [Without the flag](io-uring-file-offset.md), such a call returns a short count, and the kernel sends no truncate.
 
+Mounts with [async I/O](../async-io.md#the-four-losses) have the flag again, and another fix.
+
 **Test.** `AppendTest.AnAppendThatReachesTheQuotaKeepsTheDataOfAnotherMount`.

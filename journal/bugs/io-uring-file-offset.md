@@ -18,7 +18,7 @@ not identify: without ptrace access, after the entry's reuse, or for some regist
 | `FOPEN_STREAM` | It forbids `pread` and `lseek`. |
 | No `FOPEN_DIRECT_IO` for an `open` with `O_DIRECT` | It advances the offset, but serializes all direct writers, and `F_SETFL` (as in `dd`) then gives cached writes. |
 
-**Cost.** `io_submit` returns when its calls have ended, so one thread has one call in flight, and its later calls wait behind one that needs a
+**Cost,** until [async I/O](../async-io.md) brought the flag back. `io_submit` returns when its calls have ended, so one thread has one call in flight, and its later calls wait behind one that needs a
 paused server. fio at depth 32 with 64 KiB calls, on a busy machine: libaio wrote 28 MiB/s instead of 223 and read 45 instead of 418; io_uring 31 instead of 261, and 48 instead of 703.
 
 **Test.** `FileOffsetAppendTest.WritesAtTheFileOffsetAdvanceIt`, `DirectRingTest.WritesAtTheFileOffsetDoNotReplaceEachOther` and `WritesToARegisteredFileDoNotReplaceEachOther`,

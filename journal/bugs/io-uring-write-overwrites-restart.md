@@ -11,4 +11,6 @@ cancels it.
 
 **Cost.** That of the linked change.
 
+Mounts with [async I/O](../async-io.md#the-four-losses) have the flag again, and another fix.
+
 **Test.** `WriterExitTest.TheIoUringWriteOfAKilledProcessEnds`

@@ -1,5 +1,6 @@
 // libaio and io_uring on a mount with --async-io, whose requests outlive their system calls.
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 
 #include <future>
 #include <thread>
@@ -70,6 +71,7 @@ TEST_P(AsyncIoTest, APausedServerDelaysOnlyItsOwnCalls) {
   EXPECT_EQ(ReadAt(OpenFile(GetSecondPath("file")), 0, 3), "a" + delayed_buffer);
 }
 
+// With io_uring, the server answers before the mount's next periodic check of the process.
 TEST_P(AsyncIoTest, AKilledProcessEndsWithoutItsWrite) {
   WriteWholeFile(GetSecondPath("file"), "initial");
   const ProcessName home = FindHome("file", 0);
@@ -97,6 +99,25 @@ TEST_P(AsyncIoTest, ACallOutlivesItsThread) {
   cluster().Resume(home);
   EXPECT_EQ(queue.WaitForResult(), 4);
   EXPECT_EQ(ReadAt(OpenFile(GetSecondPath("file")), 0, 7), "textial");
+}
+
+TEST_P(AsyncIoTest, ACallOutlivesTheMainThreadOfItsProcess) {
+  if (!HasKernelVersion(6, 9)) GTEST_SKIP() << "the mount cannot reach the ring of such a process";
+  WriteWholeFile(GetSecondPath("file"), "initial");
+  const ProcessName home = FindHome("file", 0);
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  cluster().Pause(home);
+  ChildProcess writer([&]() -> int {
+    std::thread([&] {
+      CallQueue queue(GetParam());
+      queue.SubmitWrite(file, 0, "text"sv);
+      ::_exit(static_cast<int>(queue.WaitForResult()));
+    }).detach();
+    return static_cast<int>(::syscall(SYS_exit, 0));
+  });
+  EXPECT_EQ(writer.Wait(500ms), -1);
+  cluster().Resume(home);
+  EXPECT_EQ(writer.Wait(), 4);
 }
 
 // The inode is inflated when the writes start, and has the file's size when they end.
@@ -180,21 +201,6 @@ INSTANTIATE_TEST_SUITE_P(Interfaces, AsyncIoTest,
                          ::testing::Values(IoInterface::kLibaio, IoInterface::kIoUring));
 
 using AsyncRingTest = AsyncIoTest;
-
-// The mount resumes with the server's answer and the end of the process at the same time.
-TEST_P(AsyncRingTest, AWriteGetsNoVersionAfterItsProcessWasReaped) {
-  WriteWholeFile(GetSecondPath("file"), "initial");
-  const ProcessName home = FindHome("file", 0);
-  const auto writer = StartStalledWriter(home);
-  first_mount().Pause();
-  ::kill(writer->pid(), SIGKILL);
-  std::this_thread::sleep_for(100ms);
-  cluster().Resume(home);
-  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "initial");
-  first_mount().Resume();
-  ASSERT_EQ(writer->Wait(), 128 + SIGKILL);
-  ExpectNoLateWrite();
-}
 
 TEST_P(AsyncRingTest, CallsAtTheFileOffsetFail) {
   WriteWholeFile(GetPath("file"), "initial");

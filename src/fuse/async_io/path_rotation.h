@@ -7,8 +7,8 @@
 
 namespace stripeflow::mount {
 
-// Spreads the concurrent large requests of one handle over event loops, of which one moves only
-// about 1 GB/s. Not thread-safe.
+// Spreads the concurrent large requests of one handle over event loops, since one would limit
+// their throughput. Not thread-safe.
 class PathRotation {
  public:
   // Held while a request is in progress. It may be destroyed on any thread.

@@ -15,29 +15,34 @@
 namespace stripeflow::mount {
 namespace {
 
-// `path` is a thread's directory of descriptors, relative to `directory`.
-bool HasEntry(const FileDescriptor& directory, const char* path) {
+// `directory` is a thread's directory of descriptors.
+bool HasEntry(const FileDescriptor& directory) {
   constexpr off_t kFirstEntryIndex = 2;  // After "." and "..".
-  const FileDescriptor entries(::openat(directory.get(), path, O_RDONLY | O_CLOEXEC));
   std::array<char, 32> entry{};
-  return ::lseek(entries.get(), kFirstEntryIndex, SEEK_SET) == kFirstEntryIndex &&
-         ::getdents64(entries.get(), entry.data(), entry.size()) > 0;
+  return ::lseek(directory.get(), kFirstEntryIndex, SEEK_SET) == kFirstEntryIndex &&
+         ::getdents64(directory.get(), entry.data(), entry.size()) > 0;
+}
+
+FileDescriptor OpenDirectory(int parent, const std::string& path) {
+  return FileDescriptor(::openat(parent, path.c_str(), O_RDONLY | O_CLOEXEC));
 }
 
 }  // namespace
 
 ProcessWatch::ProcessWatch(pid_t process_id)
     : process_id_(process_id),
-      directory_(::open(fmt::format("/proc/{}", process_id).c_str(), O_PATH | O_CLOEXEC)) {}
+      descriptor_directory_(OpenDirectory(AT_FDCWD, fmt::format("/proc/{}/fd", process_id))) {}
 
 bool ProcessWatch::HasDescriptors() const {
-  if (HasEntry(directory_, "fd")) return true;
+  const std::scoped_lock lock(mutex_);
+  if (HasEntry(descriptor_directory_)) return true;
   // The main thread can exit before the others.
   std::error_code error;
-  return std::ranges::any_of(
-      ListNumbers(fmt::format("/proc/{}/task", process_id_), error), [this](pid_t thread_id) {
-        return HasEntry(directory_, fmt::format("task/{}/fd", thread_id).c_str());
-      });
+  return std::ranges::any_of(ListNumbers(fmt::format("/proc/{}/task", process_id_), error),
+                             [this](pid_t thread_id) {
+                               const std::string path = fmt::format("../task/{}/fd", thread_id);
+                               return HasEntry(OpenDirectory(descriptor_directory_.get(), path));
+                             });
 }
 
 bool ProcessWatch::CheckEnd() {

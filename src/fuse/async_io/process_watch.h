@@ -26,7 +26,8 @@ class ProcessWatch : public std::enable_shared_from_this<ProcessWatch> {
 
  private:
   const pid_t process_id_;
-  const FileDescriptor directory_;  // In /proc. A later process with the same id has another.
+  const FileDescriptor descriptor_directory_;  // A later process with the same id has another.
+  mutable std::mutex mutex_;                   // For its offset.
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_checking_ = false;
 };

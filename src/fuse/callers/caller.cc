@@ -88,9 +88,10 @@ pid_t ReadProcessId(pid_t thread_id) {
 bool IsProcessEnding(pid_t process_id) {
   const auto is_ending = [](pid_t thread_id) {
     const Result<std::string> status = ReadStatus(thread_id);
-    if (!status.ok() || FindField(*status, "VmSize").empty()) return true;
+    if (!status.ok()) return status.status().code() == ENOENT || status.status().code() == ESRCH;
+    if (FindField(*status, "VmSize").empty()) return true;
     const std::optional<SignalSet> pending = ReadPendingSignals(thread_id);
-    return !pending || pending->Contains(SIGKILL);
+    return pending && pending->Contains(SIGKILL);
   };
   std::error_code error;
   return is_ending(process_id) &&

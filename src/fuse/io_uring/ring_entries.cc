@@ -1,5 +1,6 @@
 #include "fuse/io_uring/ring_entries.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -19,6 +20,14 @@ constexpr std::string_view kRingName = "anon_inode:[io_uring]";
 // 32,768 entries of 128 bytes.
 constexpr std::size_t kMaxArraySize = std::size_t{4} << 20;
 constexpr std::size_t kMinArraySize = 4096;
+
+// Returns a pidfd. That of the process has no descriptors once its main thread has exited.
+FileDescriptor OpenThread(pid_t thread_id) {
+  constexpr int kThreadFlag = O_EXCL;  // PIDFD_THREAD of Linux 6.9.
+  const long descriptor = ::syscall(SYS_pidfd_open, thread_id, kThreadFlag);
+  return FileDescriptor(static_cast<int>(
+      descriptor >= 0 ? descriptor : ::syscall(SYS_pidfd_open, ReadProcessId(thread_id), 0)));
+}
 
 // Only the process's mapping table has the size of the array, and that is slow to read. But the
 // kernel either refuses a larger mapping, or leaves the rest of it without pages.
@@ -47,8 +56,7 @@ void AppendEntries(const FileDescriptor& ring, std::vector<io_uring_sqe>& entrie
 
 std::vector<io_uring_sqe> ReadRingEntries(pid_t thread_id) {
   std::vector<io_uring_sqe> entries;
-  const FileDescriptor process(
-      static_cast<int>(::syscall(SYS_pidfd_open, ReadProcessId(thread_id), 0)));
+  const FileDescriptor process = OpenThread(thread_id);
   const std::string directory = fmt::format("/proc/{}/fd", thread_id);
   std::error_code error;
   for (const int descriptor : ListNumbers(directory, error)) {
