@@ -142,12 +142,14 @@ Task<Result<RemoveReply>> MetaClient::Remove(RemoveRequest request, TimePoint de
 
 Task<Result<RemoveReply>> MetaClient::Rename(RenameRequest request, TimePoint deadline,
                                              std::atomic<FileId>* unlinked_file) {
-  while (true) {
-    Task<Result<EntryVersion>> target = ReadEntryVersion(request.target, deadline);
-    target.Start();
-    SF_CO_ASSIGN_OR_RETURN(request.expected_source,
-                           co_await ReadEntryVersion(request.source, deadline));
-    SF_CO_ASSIGN_OR_RETURN(request.expected_target, co_await target);
+  for (bool has_versions = request.expected_source.file != 0;; has_versions = false) {
+    if (!has_versions) {
+      Task<Result<EntryVersion>> target = ReadEntryVersion(request.target, deadline);
+      target.Start();
+      SF_CO_ASSIGN_OR_RETURN(request.expected_source,
+                             co_await ReadEntryVersion(request.source, deadline));
+      SF_CO_ASSIGN_OR_RETURN(request.expected_target, co_await target);
+    }
     if (unlinked_file != nullptr) *unlinked_file = request.expected_target.file;
     Result<RemoveReply> reply = co_await Call(request, deadline);
     if (reply.status().code() != kPreconditionError) co_return reply;

@@ -48,8 +48,9 @@ class MetaClient {
   }
 
   // These read the state that the request is conditional on, and start again if it changes. Remove
-  // first tries `expected`, if that is set. `unlinked_file`, unless null, gets the file that the
-  // latest request may unlink, or 0, also if the call fails or is cancelled.
+  // and Rename first try the expected versions, if that of the (source) file is set.
+  // `unlinked_file`, unless null, gets the file that the latest request may unlink, or 0, also if
+  // the call fails or is cancelled.
   Task<Result<RemoveReply>> Remove(RemoveRequest request, TimePoint deadline,
                                    std::atomic<FileId>* unlinked_file = nullptr);
   Task<Result<RemoveReply>> Rename(RenameRequest request, TimePoint deadline,

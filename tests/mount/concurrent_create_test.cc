@@ -142,8 +142,15 @@ TEST_F(ConcurrentCreateTest, ANameExistsOnItsMountOnceInotifyHasReportedIt) {
       return GetErrno(::faccessat(directory.get(), name.c_str(), F_OK, 0));
     }));
   }
+  std::future<std::set<std::string>> listing = std::async(std::launch::async, [this] {
+    std::set<std::string> listed_names;
+    for (const auto& entry : std::filesystem::directory_iterator(GetRelayedPath("")))
+      listed_names.insert(entry.path().filename());
+    return listed_names;
+  });
   std::this_thread::sleep_for(100ms);
   const std::vector<OpenResult> results = FinishOpens();
+  EXPECT_TRUE(std::ranges::includes(listing.get(), names));
   for (std::future<int>& lookup : lookups) EXPECT_EQ(lookup.get(), 0);
   for (std::size_t index = 0; index < kThreadCount; ++index) {
     const std::string link = fmt::format("/proc/self/fd/{}", results[index].file.get());

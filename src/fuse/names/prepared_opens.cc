@@ -1,5 +1,7 @@
 #include "fuse/names/prepared_opens.h"
 
+#include <csignal>
+
 namespace stripeflow::mount {
 namespace {
 
@@ -85,9 +87,13 @@ void PreparedOpens::EndCommit(const PathReference& path) {
   changed_.NotifyAll();
 }
 
-bool PreparedOpens::HasPendingCommit(FileId directory) const {
-  const auto first = pending_names_.lower_bound({directory, ""});
-  return first != pending_names_.end() && first->first == directory;
+std::vector<PathReference> PreparedOpens::ListPendingCommits(FileId directory) const {
+  std::vector<PathReference> paths;
+  for (auto name = pending_names_.lower_bound({directory, ""});
+       name != pending_names_.end() && name->first == directory; ++name) {
+    paths.push_back({directory, name->second});
+  }
+  return paths;
 }
 
 void PreparedOpens::RemoveExpired(TimePoint now) {
@@ -100,8 +106,9 @@ void PreparedOpens::RemoveExpired(TimePoint now) {
   });
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, open] : opens_) {
-    if (now >= open->check_time + (open->is_looked_up ? kLookedUpOpenLifetime : kOpenLifetime))
-      thread_ids.push_back(thread_id);
+    const Duration lifetime = open->is_looked_up ? kLookedUpOpenLifetime : kOpenLifetime;
+    const bool has_exited = ::kill(thread_id, 0) != 0 && errno == ESRCH;
+    if (has_exited || now >= open->check_time + lifetime) thread_ids.push_back(thread_id);
   }
   for (const pid_t thread_id : thread_ids) Take(thread_id);
 }

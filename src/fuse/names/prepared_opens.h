@@ -60,7 +60,7 @@ class PreparedOpens {
   bool IsCommitPending(const PathReference& path) const {
     return pending_names_.contains({path.base, path.path});
   }
-  bool HasPendingCommit(FileId directory) const;
+  std::vector<PathReference> ListPendingCommits(FileId directory) const;
   // Notified at the end of each commit and fetch.
   Condition& changed() { return changed_; }
 

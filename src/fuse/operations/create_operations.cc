@@ -21,7 +21,7 @@ using OpenPtr = PreparedOpens::OpenPtr;
 constexpr Duration kCallPollInterval = 20us;
 constexpr int kMaxCallPollCount = 200;
 // After this time, the thread's id may belong to another thread.
-constexpr Duration kMaxUncheckedTime = 1s;
+constexpr Duration kMaxUncheckedTime = 5s;
 
 struct OpenArguments {
   std::filesystem::path path;
@@ -335,6 +335,14 @@ Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, m
   owner.Submit(std::move(request), OpenNewFile, info, flags, job, start_time, creation,
                BackingId());
   co_return Status();
+}
+
+Task<> WaitForCommits(Shard& shard, FileId directory) {
+  PreparedOpens& opens = shard.prepared_opens();
+  const std::vector<PathReference> paths = opens.ListPendingCommits(directory);
+  for (const PathReference& path : paths) {
+    while (opens.IsCommitPending(path)) co_await opens.changed().Wait();
+  }
 }
 
 Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id) {

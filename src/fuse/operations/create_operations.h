@@ -30,6 +30,9 @@ Task<Result<FileInfo>> LookUpName(Shard& shard, const Request& request, PathRefe
 Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, mode_t mode,
                            int flags);
 
+// Waits for the commits of the creates in `directory` that have their replies now.
+Task<> WaitForCommits(Shard& shard, FileId directory);
+
 // Waits until the file has been committed, if this mount is creating it. A failed commit is an
 // error for its creator only.
 Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id);

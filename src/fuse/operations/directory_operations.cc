@@ -2,6 +2,7 @@
 
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/create_operations.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -51,6 +52,13 @@ Task<Result<std::size_t>> SeekCursor(Shard& shard, pid_t thread_id, FileId id,
 
 Task<Status> ReadDirectory(Shard& shard, Request& request, FileId id, DirectoryCursor* cursor,
                            std::uint64_t offset, std::size_t max_size) {
+  if (&shard == &shard.mount().GetNamespaceShard()) {
+    // inotify has reported those names already.
+    if (offset == 0) co_await WaitForCommits(shard, id);
+    shard.mount().GetShard(id).Submit(std::move(request), ReadDirectory, id, cursor, offset,
+                                      max_size);
+    co_return Status();
+  }
   SF_CO_ASSIGN_OR_RETURN(std::size_t index,
                          co_await SeekCursor(shard, request.caller().pid, id, *cursor, offset));
   std::string output(max_size, '\0');

@@ -240,10 +240,14 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
     co_return MakeError(EINVAL, "rename flags={:#x} are not supported", flags);
   }
   for (const FileId id : {source.base, target.base}) shard.mount().hints().ForgetDirectory(id);
+  // If the kernel's last successful lookup was of the source, it has found no target.
+  const EntryVersion source_version =
+      shard.mount().hints().TakeLookup(request.caller().pid, source).value_or(EntryVersion());
   shard.mount().hints().ForgetLookup(request.caller().pid);
   const RenameRequest rename{.source = std::move(source),
                              .target = std::move(target),
                              .allows_replace = flags == 0,
+                             .expected_source = source_version,
                              .caller = DescribeCaller(request.caller())};
   ForbidInterruption(request);
   const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, rename.target);

@@ -86,7 +86,11 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
       // The kernel names the descriptor for SEEK_END, but not for fstat.
       const IoCall call =
           file != nullptr ? IoCall{"lseek", id, file->fh} : MakeMetadataCall("stat", id);
-      SubmitIo(raw, call, GetPathAttributes, id, file != nullptr);
+      if (id == kRootDirectoryId || GetMount(raw).kernel_directories().Contains(id)) {
+        SubmitToNamespaceShard(raw, call, GetPathAttributes, id, file != nullptr);
+      } else {
+        SubmitIo(raw, call, GetPathAttributes, id, file != nullptr);
+      }
     } else if (id == kRootDirectoryId || GetMount(raw).kernel_directories().Contains(id)) {
       Submit(raw, id, GetAttributes, id, /*is_for_seek=*/false);
     } else {
@@ -113,16 +117,16 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
 
 void AddNamespaceOperations(fuse_lowlevel_ops& table) {
   table.mknod = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode, dev_t) {
-    SubmitIo(raw, MakeMetadataCall("mknod", parent), MakeNode, PathReference{parent, name}, mode,
-             std::string());
+    SubmitToNamespaceShard(raw, MakeMetadataCall("mknod", parent), MakeNode,
+                           PathReference{parent, name}, mode, std::string());
   };
   table.mkdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode) {
-    SubmitIo(raw, MakeMetadataCall("mkdir", parent), MakeNode, PathReference{parent, name},
-             S_IFDIR | mode, std::string());
+    SubmitToNamespaceShard(raw, MakeMetadataCall("mkdir", parent), MakeNode,
+                           PathReference{parent, name}, S_IFDIR | mode, std::string());
   };
   table.symlink = [](fuse_req_t raw, const char* target, fuse_ino_t parent, const char* name) {
-    SubmitIo(raw, MakeMetadataCall("symlink", parent), MakeNode, PathReference{parent, name},
-             S_IFLNK | ACCESSPERMS, std::string(target));
+    SubmitToNamespaceShard(raw, MakeMetadataCall("symlink", parent), MakeNode,
+                           PathReference{parent, name}, S_IFLNK | ACCESSPERMS, std::string(target));
   };
   table.link = [](fuse_req_t raw, fuse_ino_t id, fuse_ino_t parent, const char* name) {
     SubmitIo(raw, MakeMetadataCall("link", id), Link, id, PathReference{parent, name});
@@ -135,7 +139,8 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
                            PathReference{parent, name});
   };
   table.rmdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
-    SubmitIo(raw, MakeMetadataCall("rmdir", parent), RemoveDirectory, PathReference{parent, name});
+    SubmitToNamespaceShard(raw, MakeMetadataCall("rmdir", parent), RemoveDirectory,
+                           PathReference{parent, name});
   };
   table.forget = [](fuse_req_t raw, fuse_ino_t id, std::uint64_t lookup_count) {
     GetMount(raw).kernel_directories().Forget(id, lookup_count);
@@ -143,8 +148,8 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
   };
   table.rename = [](fuse_req_t raw, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                     const char* new_name, unsigned flags) {
-    SubmitIo(raw, MakeMetadataCall("rename", parent), Rename, PathReference{parent, name},
-             PathReference{new_parent, new_name}, flags);
+    SubmitToNamespaceShard(raw, MakeMetadataCall("rename", parent), Rename,
+                           PathReference{parent, name}, PathReference{new_parent, new_name}, flags);
   };
 }
 
@@ -156,8 +161,8 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
   };
   table.readdir = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset,
                      fuse_file_info* file) {
-    SubmitIo(raw, MakeMetadataCall("readdir", id), ReadDirectory, id,
-             reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
+    SubmitToNamespaceShard(raw, MakeMetadataCall("readdir", id), ReadDirectory, id,
+                           reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
   };
   table.releasedir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
     delete reinterpret_cast<DirectoryCursor*>(file->fh);

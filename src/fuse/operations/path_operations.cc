@@ -145,12 +145,6 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
 }
 
 Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
-  Shard& namespace_shard = shard.mount().GetNamespaceShard();
-  if (&shard != &namespace_shard &&
-      (id == kRootDirectoryId || shard.mount().kernel_directories().Contains(id))) {
-    co_return co_await ContinueOn(namespace_shard, shard, request, GetPathAttributes, id,
-                                  is_for_seek);
-  }
   shard.mount().hints().aliases().RecordUse(id);
   shard.mount().hints().RuleOutRename(request.caller().pid);
   if (const std::optional<FileInfo> directory =
@@ -161,7 +155,7 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
     co_return Status();
   }
   co_await UpdateKernelNamesOfChildren(shard, id);
-  if (&shard == &namespace_shard) {
+  if (&shard == &shard.mount().GetNamespaceShard()) {
     std::optional<FileInfo> directory = co_await PrepareOpen(shard, request, id);
     if (directory && !shard.mount().kernel_directories().HasOutdatedName(*directory)) {
       shard.mount().directories().PrepareReply(*directory, shard.loop().Now());

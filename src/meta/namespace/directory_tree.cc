@@ -303,12 +303,26 @@ Task<Status> DirectoryTree::PrefetchForRemove(Operation& operation, const Remove
   co_return co_await operation.store().Prefetch(std::move(keys));
 }
 
-Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
-                                                const RenameRequest& request) {
+Task<Status> DirectoryTree::PrefetchForRename(Operation& operation, const RenameRequest& request) {
   std::vector<KeyRange> keys = ListSessionKeys(request.orphan_session);
+  std::vector<std::string> recent_keys = {kEntries.GetKey(request.source.base, request.source.path),
+                                          kEntries.GetKey(request.target.base, request.target.path),
+                                          kFiles.GetKey(request.expected_source.file),
+                                          kFiles.GetKey(request.source.base),
+                                          kFiles.GetKey(request.target.base)};
+  if (request.expected_target.file != 0) {
+    recent_keys.push_back(kFiles.GetKey(request.expected_target.file));
+    for (const KeyRange& session : keys) recent_keys.push_back(session.key);
+  }
+  if (records_.Speculate(operation, recent_keys)) co_return Status();
   hints_.PredictKeys(request.source, /*needs_parent=*/request.caller.has_value(), keys);
   hints_.PredictKeys(request.target, /*needs_parent=*/true, keys);
-  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  co_return co_await operation.store().Prefetch(std::move(keys));
+}
+
+Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
+                                                const RenameRequest& request) {
+  SF_CO_RETURN_IF_ERROR(co_await PrefetchForRename(operation, request));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath source,
                          co_await ResolveEntry(operation, hints_, request.source));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath target,
@@ -328,8 +342,9 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
     SF_CO_RETURN_IF_ERROR(
         co_await ReadParent(operation, request.source, source.parent, request.caller, &file));
   }
-  SF_CO_RETURN_IF_ERROR(co_await ReadParent(operation, request.target, target.parent,
-                                            request.caller, target.id != 0 ? &replaced : nullptr));
+  SF_CO_ASSIGN_OR_RETURN(
+      FileInfo parent, co_await ReadParent(operation, request.target, target.parent, request.caller,
+                                           target.id != 0 ? &replaced : nullptr));
   if (is_directory && target.parent != source.parent) {
     // Its ".." entry changes.
     if (request.caller) {
@@ -347,6 +362,7 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
   DeleteEntry(operation, source);
   MoveLink(operation, file, source, target);
   LinkFile(operation, file, target);
+  if (request.caller) reply.directory = TouchDirectory(operation, std::move(parent));
   co_return reply;
 }
 

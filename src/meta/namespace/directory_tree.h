@@ -36,6 +36,7 @@ class DirectoryTree {
  private:
   Task<Status> PrefetchForCreate(Operation& operation, const CreateRequest& request);
   Task<Status> PrefetchForRemove(Operation& operation, const RemoveRequest& request);
+  Task<Status> PrefetchForRename(Operation& operation, const RenameRequest& request);
   Task<Result<FileInfo>> MakeFile(Operation& operation, const CreateRequest& request,
                                   const ResolvedPath& resolved, const FileInfo& parent);
   Result<Layout> PlaceFile(const ClusterView& view, FileId id, const Striping& striping) const;

@@ -48,6 +48,33 @@ TEST_F(NamespaceTest, CreateOpensAnExistingFileUnlessExclusive) {
   EXPECT_EQ(GetCode(CreateRequest{.path = {.path = "/"}, .is_exclusive = false}), EISDIR);
 }
 
+TEST_F(NamespaceTest, ARenameAfterItsLookupsTakesOneRoundTripAndStillSeesOtherServices) {
+  const std::unique_ptr<ClientProcess> host = StartClient("host", 0);
+  const std::unique_ptr<ClientProcess> other_host = StartClient("other-host", 1);
+  const auto prepare_rename = [&](const std::string& source, const std::string& target) {
+    const CreateRequest create{.path = {.path = source}};
+    const FileInfo file = RunTask(host->meta.Call(create, GetDeadline()))->file;
+    const LookupRequest lookup{{.path = target}};
+    EXPECT_EQ(RunTask(host->meta.Call(lookup, GetDeadline())).status().code(), ENOENT);
+    return RenameRequest{.source = create.path,
+                         .target = lookup.path,
+                         .allows_replace = false,
+                         .expected_source = GetEntryVersion(file)};
+  };
+  RenameRequest rename = prepare_rename("a", "b");
+  const Duration usual_delay = std::exchange(faults_.request_delay, 100ms);
+  const TimePoint start_time = simulator_.Now();
+  ASSERT_TRUE(RunTask(host->meta.Rename(rename, GetDeadline())).ok());
+  EXPECT_LT(simulator_.Now() - start_time, 2 * faults_.request_delay);
+  faults_.request_delay = usual_delay;
+
+  rename = prepare_rename("c", "d");
+  const CreateRequest create{.path = rename.target};
+  ASSERT_TRUE(RunTask(other_host->meta.Call(create, GetDeadline())).ok());
+  EXPECT_EQ(RunTask(host->meta.Rename(rename, GetDeadline())).status().code(), EEXIST);
+  EXPECT_THAT(ListNames("/"), ElementsAre("b", "c", "d"));
+}
+
 TEST_F(NamespaceTest, BadPathsGetTheErrnoOfTheSystemCall) {
   const FileId id = Create("/f")->id;
   EXPECT_EQ(LookUp("/missing").status().message(), "/missing: No such file or directory");
