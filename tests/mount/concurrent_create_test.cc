@@ -178,5 +178,39 @@ TEST_F(ConcurrentCreateTest, AnEarlyLookupAnswersOnlyItsOwnSystemCall) {
   }
 }
 
+TEST_F(ConcurrentCreateTest, AWalkThatEndsWithoutItsLookupLeavesNoAnswerForTheNextCall) {
+  const std::string outside_path = cluster().GetScratchPath("outside");
+  const std::string target =
+      std::filesystem::path(outside_path).lexically_relative(GetRelayedPath(""));
+  const FileDescriptor directory = OpenFile(GetRelayedPath(""), O_RDONLY | O_DIRECTORY);
+  const auto open_inode = [&](const std::string& name) {
+    return GetAttributes(FileDescriptor(::openat(directory.get(), name.c_str(), O_CREAT, 0644)))
+        .st_ino;
+  };
+  const auto visit_on_other_thread = [&](const std::string& name) {
+    std::jthread([&] { GetAttributes(GetRelayedPath(name)); }).join();
+    // The kernel's attributes of the directory expire.
+    std::this_thread::sleep_for(20ms);
+  };
+  for (int round = 0; round < 4; ++round) {
+    const std::string link = fmt::format("link{}", round);
+    std::filesystem::create_symlink(target, GetOtherPath(link));
+    std::jthread([&] {
+      visit_on_other_thread(link);
+      EXPECT_EQ(open_inode(link), GetAttributes(OpenFile(outside_path)).st_ino);
+      std::filesystem::remove(GetOtherPath(link));
+      const ino_t new_inode = GetAttributes(OpenFile(GetOtherPath(link))).st_ino;
+      EXPECT_EQ(open_inode(link), new_inode);
+    }).join();
+  }
+
+  ASSERT_EQ(::mkdir(GetOtherPath("directory").c_str(), 0777), 0);
+  const FileDescriptor inner = OpenFile(GetRelayedPath("directory"), O_RDONLY | O_DIRECTORY);
+  visit_on_other_thread("directory");
+  EXPECT_EQ(TryOpen(GetRelayedPath("directory"), O_CREAT), EISDIR);
+  OpenFile(GetOtherPath("directory/directory"));
+  EXPECT_EQ(GetErrno(::faccessat(inner.get(), "directory", F_OK, 0)), 0);
+}
+
 }  // namespace
 }  // namespace stripeflow::test

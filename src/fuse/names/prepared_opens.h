@@ -17,13 +17,17 @@ namespace stripeflow::mount {
 
 // What the requests of one open with O_CREAT need while the kernel holds the directory's lock.
 struct PreparedOpen {
+  // Only this result answers later requests. If it is outdated, the commit finds out.
+  bool IsAbsent() const { return !is_outdated && !reply.file; }
+
   PathReference path;
+  std::string argument_path;     // Of the system call.
   std::optional<Caller> caller;  // Unset if the system call has not been inspected.
   JobSettings job;
   bool needs_backing_file = false;
-  // When the thread was last seen in that open.
+  // Of the inspection, or of the lookup.
   TimePoint check_time;
-  // `reply` is from a request that was sent at `start_time`, during the open.
+  // `reply` is from a request that was sent at `start_time`.
   TimePoint start_time;
   PrepareCreateReply reply;
   BackingId backing_id;  // For the id in `reply.reservation`, or null.

@@ -20,8 +20,6 @@ using OpenPtr = PreparedOpens::OpenPtr;
 // A thread that has sent its request may still be runnable.
 constexpr Duration kCallPollInterval = 20us;
 constexpr int kMaxCallPollCount = 200;
-// After this time, the thread's id may belong to another thread.
-constexpr Duration kMaxUncheckedTime = 5s;
 
 struct OpenArguments {
   std::filesystem::path path;
@@ -42,13 +40,14 @@ OpenArguments ReadOpenArguments(pid_t thread_id) {
 // A write-only descriptor cannot be mapped, and a later open attaches the backing file by itself.
 bool NeedsBackingFile(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 
-// Whether `path` ends in a name, in a directory called `directory_name` or in its base. The walk
-// then makes another lookup request after the one for that directory, which ".." could avoid.
+// Whether `path` ends in a name that it has only once, in a directory called `directory_name` or in
+// its base. The walk's next lookup is then for that name, which ".." could avoid.
 bool IsPathInDirectory(const std::filesystem::path& path, const std::string& directory_name,
                        bool may_be_base) {
   const auto first_name = std::ranges::find_if(path, [](const auto& part) { return part != ".."; });
   if (std::find(first_name, path.end(), "..") != path.end()) return false;
   if (!path.has_filename() || path.filename() == "." || path.filename() == "..") return false;
+  if (std::ranges::count(path, path.filename()) != 1) return false;
   const std::filesystem::path parent = path.parent_path().lexically_normal();
   return parent.empty() || parent == "." ? may_be_base : parent.filename() == directory_name;
 }
@@ -100,17 +99,18 @@ Task<Status> FetchName(Shard& shard, OpenPtr open) {
   co_return status;
 }
 
-// Returns the open that `thread_id` is in, if that has still to look up a name in `directory`.
+// Returns the open that `thread_id` is in, if that has still to look up a name in `directory`. It
+// may be from an earlier call with the same path, whose walk has left the directory by a symlink.
 Task<OpenPtr> FindCurrentOpen(Shard& shard, pid_t thread_id, FileId directory) {
   PreparedOpens& opens = shard.prepared_opens();
   const OpenPtr open = opens.Find(thread_id);
   if (!open || open->is_looked_up || open->path.base != directory) co_return nullptr;
-  if (shard.loop().Now() >= open->check_time + kMaxUncheckedTime) {
-    const auto read_path = [thread_id] { return ReadOpenArguments(thread_id).path; };
-    const std::filesystem::path path =
-        co_await RunOnExecutor(shard.loop(), shard.job_executor(), read_path);
-    if (path.filename() != open->path.path) co_return nullptr;
-    open->check_time = shard.loop().Now();
+  const auto read_path = [thread_id] { return ReadOpenArguments(thread_id).path; };
+  const std::filesystem::path path =
+      co_await RunOnExecutor(shard.loop(), shard.job_executor(), read_path);
+  if (path.native() != open->argument_path) {
+    opens.Take(thread_id);
+    co_return nullptr;
   }
   while (open->is_fetching) co_await opens.changed().Wait();
   co_return open;
@@ -128,6 +128,7 @@ Task<OpenPtr> InspectCaller(Shard& shard, const Request& request, FileId directo
     if (!job.ok()) return nullptr;
     return std::make_shared<PreparedOpen>(
         PreparedOpen{.path = {directory, path.filename()},
+                     .argument_path = path,
                      .caller = DescribeCaller(caller),
                      .job = std::move(*job),
                      .needs_backing_file = NeedsBackingFile(flags),
@@ -146,16 +147,6 @@ bool WillLookUp(Shard& shard, const PreparedOpen& open) {
 Result<FileInfo> GetLookupResult(const PreparedOpen& open) {
   if (open.reply.file) return *open.reply.file;
   return MakeSystemError(open.path.path, ENOENT);
-}
-
-// The opens of one name that began before the lookup of `open` can use the file that it has found.
-void ShareFile(PreparedOpens& opens, const PreparedOpen& open) {
-  for (const OpenPtr& other : opens.ListByName(open.path)) {
-    if (other->is_fetching || other->start_time >= open.start_time) continue;
-    other->start_time = open.start_time;
-    other->reply = open.reply;
-    other->is_outdated = false;
-  }
 }
 
 // Each change of a name through this mount starts with its lookup.
@@ -232,6 +223,7 @@ Task<std::optional<FileInfo>> PrepareOpenIn(Shard& shard, const Request& request
   PreparedOpens& opens = shard.prepared_opens();
   const pid_t thread_id = request.caller().pid;
   OpenPtr open = co_await FindCurrentOpen(shard, thread_id, directory);
+  if (open && !open->IsAbsent()) co_return std::nullopt;
   if (!open) {
     if (!MayDeferCommit(shard, thread_id) ||
         !opens.RecordVisit(thread_id, directory, shard.loop().Now())) {
@@ -262,10 +254,7 @@ Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathRef
   // ENOENT would make the kernel drop the name of the file that it is opening.
   while (opens.IsCommitPending(path)) co_await opens.changed().Wait();
   if (open) {
-    if (open->is_outdated) {
-      SF_CO_RETURN_IF_ERROR(co_await FetchName(shard, open));
-      if (open->reply.file) ShareFile(opens, *open);
-    }
+    if (!open->IsAbsent()) SF_CO_RETURN_IF_ERROR(co_await FetchName(shard, open));
   } else {
     MarkOutdated(opens, path);
     start_time = shard.loop().Now();

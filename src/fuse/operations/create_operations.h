@@ -9,7 +9,8 @@
 //
 // 1. While the path walk asks for the directory, the mount reads the last component from the
 //    thread's system call, looks it up, and reserves a file id.
-// 2. That result answers the lookup, and the reserved id the create request.
+// 2. If the name was absent and the thread is still in that call, ENOENT answers the lookup, and
+//    the reserved id the create request.
 // 3. The commit runs after that reply. The getattr request of the kernel's permission check, which
 //    holds no lock, waits for it and reports its error.
 //
@@ -18,7 +19,7 @@
 namespace stripeflow::mount {
 
 // Await it before the reply to a getattr request for `directory`. If the caller is about to open a
-// file there with O_CREAT, it returns attributes that were read during that system call.
+// file there with O_CREAT, it may return attributes that were read for that call.
 Task<std::optional<FileInfo>> PrepareOpen(Shard& shard, const Request& request, FileId directory);
 
 // Returns the result for a lookup request. It was read after `start_time`. For a directory,

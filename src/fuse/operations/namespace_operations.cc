@@ -110,14 +110,14 @@ Task<Status> SendRemoval(Shard& shard, RemoveRequest remove) {
 }  // namespace
 
 CreateRequest MakeCreateRequest(const Shard& shard, PathReference path, FileType type, mode_t mode,
-                                Caller caller) {
+                                const Caller& caller) {
   return {.path = std::move(path),
           .type = type,
           .mode = mode & ALLPERMS,
           .uid = caller.uid,
           .gid = caller.gid,
           .default_striping = {shard.options().stripe_size, shard.options().stripe_count},
-          .caller = std::move(caller)};
+          .caller = caller};
 }
 
 Task<Result<CreateReply>> SendCreate(Shard& shard, const CreateRequest& create) {

@@ -7,7 +7,7 @@
 namespace stripeflow::mount {
 
 CreateRequest MakeCreateRequest(const Shard& shard, PathReference path, FileType type, mode_t mode,
-                                Caller caller);
+                                const Caller& caller);
 // Charges the new file to its owner's quota.
 Task<Result<CreateReply>> SendCreate(Shard& shard, const CreateRequest& create);
 // Creates a name that must not exist, owned by the caller. `mode` has the file type bits.
