@@ -27,7 +27,7 @@ The buffer also replaces the map in which the index of a [full file system](../d
 ## Result
 
 16 servers in memory, 300 ranks, 1 MiB writes to one file. Both versions ran at the same time on the same four cores of a busy machine; mean of two runs.
-The new version also had the [other changes](cpu-per-unit.md) of this release.
+The new version also had the [other changes](cpu-per-unit.md#a-third-attempt) of this release.
 
 | CPU s/GB | Index threads | The server's other threads |
 |---|--:|--:|
@@ -58,3 +58,16 @@ RocksDB's `Get` reports a table that is not open as a match with an empty value 
 |---|--:|--:|--:|
 | Every query in a job | 2.13 | 0.54 | 1.98 |
 | Up to 16 on the loop | 1.89 | 0.07 | 1.42 |
+
+An update of up to 16 records also starts on the loop. Each record reads the index before it changes anything, so a thread can continue at the first record that
+needs the disk. A thread also takes the update that finds the buffer full.
+
+While commits still waited for etcd, this gained nothing (3.27 s/GB against 3.28), probably because they were larger. With commit records, in a build with `-O1`:
+
+| | Servers, s/GB of 1 MiB writes; median of five | Context switches for each unit | A lone 4 KiB write on 4 servers, median ms of three alternating series |
+|---|--:|--:|--:|
+| Every update in a job | 3.32 | 4.67 | 2.59, 2.55, 2.27 |
+| Up to 16 records on the loop | 2.68 | 3.43 | 2.30, 2.27, 1.94 |
+
+The host's total was higher in two of the five pairs, so the CPU gain is less certain than the other two columns.
+The simulator's index has no non-blocking snapshot, so only unit tests and real clusters run either path.

@@ -61,7 +61,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
                   BindFailureHandler()),
         reader_(loop, device_, geometry_, segments_, options),
         writer_(loop, device_, geometry_, segments_, log.summary.head->cursor, *this),
-        committer_(*devices_.executor, *devices_.index, log.summary, segments_, *this),
+        committer_(loop, *devices_.executor, *devices_.index, log.summary, segments_, *this),
         cleaner_(loop, device_, geometry_, segments_, listings_,
                  std::bind_front(&LogStore::AppendMove, this)),
         space_({loop, *devices_.executor, *devices_.index, *devices_.disk, device_, segments_,

@@ -95,29 +95,28 @@ class BufferedIndex final : public Index {
   // The lock keeps the snapshot of `base_` from having a batch that is newer than the runs.
   std::unique_ptr<IndexSnapshot> TakeSnapshot() override {
     const std::lock_guard lock(runs_mutex_);
-    return AddRuns(base_->TakeSnapshot());
+    return CombineWithRuns(base_->TakeSnapshot());
   }
 
   std::unique_ptr<IndexSnapshot> TakeNonBlockingSnapshot() override {
     const std::unique_lock lock(runs_mutex_, std::try_to_lock);
-    return lock ? AddRuns(base_->TakeNonBlockingSnapshot()) : nullptr;
+    return lock ? CombineWithRuns(base_->TakeNonBlockingSnapshot()) : nullptr;
   }
 
   Status Write(const IndexBatch& batch) override {
     const std::lock_guard lock(write_mutex_);
-    RunList runs = *runs_;
-    auto run = std::make_shared<const SortedRun>(batch);
-    for (; !runs.empty() && runs.back()->GetMemorySize() < kMinRunSizeRatio * run->GetMemorySize();
-         runs.pop_back()) {
-      run = std::make_shared<const SortedRun>(*runs.back(), *run);
-    }
-    runs.push_back(std::move(run));
-    std::size_t size = 0;
-    for (const auto& kept_run : runs) size += kept_run->GetMemorySize();
-    PublishRuns(std::move(runs));
-    if (size < buffer_size_ || is_base_read_only_) return {};
+    AddRun(batch);
+    if (!IsFull() || is_base_read_only_) return {};
     const Status status = WriteRunsToBase();
     return is_base_read_only_ ? Status() : status;
+  }
+
+  // It may fill the buffer, which the next Write then empties.
+  bool TryWrite(const IndexBatch& batch) override {
+    const std::unique_lock lock(write_mutex_, std::try_to_lock);
+    if (!lock || IsFull()) return false;
+    AddRun(batch);
+    return true;
   }
 
   Status Flush() override {
@@ -133,9 +132,26 @@ class BufferedIndex final : public Index {
   Status CompactDeletedEntries() override { return base_->CompactDeletedEntries(); }
 
  private:
-  std::unique_ptr<IndexSnapshot> AddRuns(std::unique_ptr<IndexSnapshot> snapshot) const {
+  std::unique_ptr<IndexSnapshot> CombineWithRuns(std::unique_ptr<IndexSnapshot> snapshot) const {
     if (!snapshot || runs_->empty()) return snapshot;
     return std::make_unique<BufferedSnapshot>(std::move(snapshot), runs_);
+  }
+
+  bool IsFull() const {
+    std::size_t size = 0;
+    for (const auto& run : *runs_) size += run->GetMemorySize();
+    return size >= buffer_size_;
+  }
+
+  void AddRun(const IndexBatch& batch) {
+    RunList runs = *runs_;
+    auto run = std::make_shared<const SortedRun>(batch);
+    for (; !runs.empty() && runs.back()->GetMemorySize() < kMinRunSizeRatio * run->GetMemorySize();
+         runs.pop_back()) {
+      run = std::make_shared<const SortedRun>(*runs.back(), *run);
+    }
+    runs.push_back(std::move(run));
+    PublishRuns(std::move(runs));
   }
 
   void PublishRuns(RunList runs) {

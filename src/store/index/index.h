@@ -40,6 +40,8 @@ class Index {
   virtual std::unique_ptr<IndexSnapshot> TakeNonBlockingSnapshot() { return nullptr; }
   // Atomic. A crash keeps a prefix of the batches, which includes all those before the last Flush.
   virtual Status Write(const IndexBatch& batch) = 0;
+  // Write, for the event loop. Returns false, without any effect, if that could block.
+  virtual bool TryWrite(const IndexBatch& /*batch*/) { return false; }
   virtual Status Flush() = 0;
   // Reads the stored entries from the disk, and rewrites the files that only opening reads.
   virtual Status Scrub() { return {}; }

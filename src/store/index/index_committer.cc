@@ -7,6 +7,8 @@ namespace {
 
 // About a millisecond of work, which a commit may have to wait for.
 constexpr std::size_t kRecordsPerPurge = 512;
+// More records at once mean that the loop is busy, and make a job's wake-ups cheap for each.
+constexpr std::size_t kMaxRecordsOnLoop = 16;
 
 template <typename Key>
 std::uint64_t GetOrZero(const std::map<Key, std::uint64_t>& values, Key key) {
@@ -23,10 +25,11 @@ struct IndexCommitter::Update {
   std::optional<Result<IndexChanges>> changes;
 };
 
-IndexCommitter::IndexCommitter(Executor& executor, Index& index,
+IndexCommitter::IndexCommitter(EventLoop& loop, Executor& executor, Index& index,
                                const index_queries::Summary& summary, SegmentTable& segments,
                                Listener& listener)
-    : executor_(executor),
+    : loop_(loop),
+      executor_(executor),
       segments_(segments),
       listener_(listener),
       updater_(std::make_shared<IndexUpdater>(index, summary)),
@@ -72,6 +75,11 @@ void IndexCommitter::StartUpdate() {
       std::ranges::move(queued_.front().tickets, std::back_inserter(update->flushed.tickets));
     }
   }
+  const auto finish = [this, update] { FinishUpdate(*update); };
+  if (!update->flushed.batches.empty() && update->flushed.tickets.size() <= kMaxRecordsOnLoop) {
+    update->changes = updater_->TryApply(update->flushed.batches);
+    if (update->changes) return loop_.Defer(guard_.Bind(finish));
+  }
   executor_.Run(
       [update, updater = updater_, position = position_] {
         const std::vector<LogBatch>& batches = update->flushed.batches;
@@ -82,7 +90,7 @@ void IndexCommitter::StartUpdate() {
               batches.empty() ? updater->Purge(kRecordsPerPurge) : updater->Apply(batches);
         }
       },
-      [this, update] { FinishUpdate(*update); });
+      finish);
 }
 
 void IndexCommitter::FinishUpdate(Update& update) {

@@ -3,14 +3,16 @@
 #include <deque>
 #include <map>
 
+#include "base/event_loop.h"
 #include "base/executor.h"
 #include "store/index/index_updater.h"
 #include "store/log/log_writer.h"
 
 namespace stripeflow {
 
-// Applies flushed batches to the index, off the loop and in order, which commits their records.
-// Between batches it purges deleted files. It mirrors the index's small tables in memory.
+// Applies flushed batches to the index, in order, which commits their records. It uses the executor
+// unless an update is small and needs no disk. Between batches it purges deleted files. It mirrors
+// the index's small tables in memory.
 class IndexCommitter {
  public:
   class Listener {
@@ -23,8 +25,8 @@ class IndexCommitter {
     virtual void HandleFailure(const Status& status) = 0;
   };
 
-  IndexCommitter(Executor& executor, Index& index, const index_queries::Summary& summary,
-                 SegmentTable& segments, Listener& listener);
+  IndexCommitter(EventLoop& loop, Executor& executor, Index& index,
+                 const index_queries::Summary& summary, SegmentTable& segments, Listener& listener);
 
   LogPosition position() const { return position_; }
   // The log bytes applied since the start.
@@ -57,6 +59,7 @@ class IndexCommitter {
   void FinishUpdate(Update& update);
   void RecordChanges(const IndexChanges& changes);
 
+  EventLoop& loop_;
   Executor& executor_;
   SegmentTable& segments_;
   Listener& listener_;
@@ -75,6 +78,7 @@ class IndexCommitter {
   std::map<Variable, std::uint64_t> variables_;
   std::map<ServerId, LogPosition> member_positions_;
   std::map<ServerId, LogPosition> peer_positions_;
+  LifetimeGuard guard_;
 };
 
 }  // namespace stripeflow

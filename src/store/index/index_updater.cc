@@ -58,6 +58,12 @@ Result<IndexChanges> IndexUpdater::RunUpdate(Update update) {
     snapshot_ = snapshot.get();
     SF_RETURN_IF_ERROR(update());
   }
+  SaveChangedState();
+  if (!writes_.empty()) SF_RETURN_IF_ERROR(index_.Write(writes_));
+  return FinishUpdate();
+}
+
+void IndexUpdater::SaveChangedState() {
   for (const FileId file : TakeDistinct(changed_files_)) SaveFile(file);
   for (const std::uint32_t segment : TakeDistinct(changed_segments_)) {
     Save(MakeKey(KeySpace::kSegment, segment), segments_[segment]);
@@ -67,7 +73,11 @@ Result<IndexChanges> IndexUpdater::RunUpdate(Update update) {
     Save(MakeKey(KeySpace::kHome, home), position);
   }
   for (const ServerId block : TakeDistinct(changed_peer_blocks_)) SavePeerBlock(block);
-  if (!writes_.empty()) SF_RETURN_IF_ERROR(index_.Write(std::exchange(writes_, {})));
+}
+
+IndexChanges IndexUpdater::FinishUpdate() {
+  writes_.clear();
+  progress_ = {};
   if (cached_size_ > kFileCacheSize) {
     files_.clear();
     cached_size_ = 0;
@@ -127,10 +137,19 @@ void IndexUpdater::AddUsage(const DataAddress& address, std::int64_t charge) {
 }
 
 Result<IndexChanges> IndexUpdater::Apply(const std::vector<LogBatch>& batches) {
-  return RunUpdate([&]() -> Status {
-    for (const LogBatch& batch : batches) SF_RETURN_IF_ERROR(ApplyBatch(batch));
-    return {};
-  });
+  return RunUpdate([&] { return ApplyBatches(batches); });
+}
+
+std::optional<Result<IndexChanges>> IndexUpdater::TryApply(const std::vector<LogBatch>& batches) {
+  const std::unique_ptr<IndexSnapshot> snapshot = index_.TakeNonBlockingSnapshot();
+  if (!snapshot) return std::nullopt;
+  snapshot_ = snapshot.get();
+  const Status status = ApplyBatches(batches);
+  if (status.code() == EWOULDBLOCK) return std::nullopt;
+  if (!status.ok()) return status;
+  SaveChangedState();
+  if (!index_.TryWrite(writes_)) return std::nullopt;
+  return FinishUpdate();
 }
 
 Result<IndexChanges> IndexUpdater::ApplyUnlogged(const Record& record, LogPosition position) {
@@ -143,9 +162,16 @@ Result<IndexChanges> IndexUpdater::ApplyUnlogged(const Record& record, LogPositi
   });
 }
 
+Status IndexUpdater::ApplyBatches(const std::vector<LogBatch>& batches) {
+  for (; progress_.batch_index < batches.size(); progress_ = {progress_.batch_index + 1}) {
+    SF_RETURN_IF_ERROR(ApplyBatch(batches[progress_.batch_index]));
+  }
+  return {};
+}
+
 Status IndexUpdater::ApplyBatch(const LogBatch& batch) {
   const BatchHeader& header = batch.header;
-  if (header.start.offset == 0) {
+  if (!std::exchange(progress_.is_batch_started, true) && header.start.offset == 0) {
     SegmentUsage& usage = segments_[header.start.segment];
     if (usage.live_size != 0) {
       return MakeError(kIndexDamagedError, "index: the log reuses segment={} with live_size={}",
@@ -154,7 +180,7 @@ Status IndexUpdater::ApplyBatch(const LogBatch& batch) {
     usage = {header.start.segment, header.start.generation};
     changed_segments_.push_back(usage.segment);
   }
-  for (std::size_t index = 0; index < header.entries.size(); ++index) {
+  for (std::size_t& index = progress_.entry_index; index < header.entries.size(); ++index) {
     SF_RETURN_IF_ERROR(
         ApplyEntry(header.entries[index], batch.addresses[index], header.position()));
   }

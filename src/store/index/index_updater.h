@@ -31,6 +31,9 @@ class IndexUpdater {
 
   // `batches` continue the log from the cursor that the index holds.
   Result<IndexChanges> Apply(const std::vector<LogBatch>& batches);
+  // Apply, for the event loop. It returns nullopt where it would block. The next call must then be
+  // Apply with the same `batches`, which continues from there.
+  std::optional<Result<IndexChanges>> TryApply(const std::vector<LogBatch>& batches);
   // Applies `record` as if the batch at `position` had it.
   Result<IndexChanges> ApplyUnlogged(const Record& record, LogPosition position);
   // Removes about `limit` records of deleted files, or else tombstones below the watermark.
@@ -45,8 +48,17 @@ class IndexUpdater {
     RecentKeys::FileVersions versions;
   };
 
+  // The next step of ApplyBatches.
+  struct Progress {
+    std::size_t batch_index = 0;
+    bool is_batch_started = false;
+    std::size_t entry_index = 0;
+  };
+
   template <typename Update>
   Result<IndexChanges> RunUpdate(Update update);
+  void SaveChangedState();
+  IndexChanges FinishUpdate();
   template <typename T>
   Result<std::optional<T>> Load(const std::string& key);
   template <typename T>
@@ -56,8 +68,10 @@ class IndexUpdater {
   void SavePeerBlock(ServerId block);
   void AddUsage(const DataAddress& address, std::int64_t charge);
 
+  Status ApplyBatches(const std::vector<LogBatch>& batches);
   Status ApplyBatch(const LogBatch& batch);
   void ReportWriteTimes(const std::vector<LogEntry>& entries);
+  // If a read of the index fails, the entry has had no effect, and can be applied again.
   Status ApplyEntry(const LogEntry& entry, const DataAddress& address, LogPosition position);
   template <typename Stored>
   Status MoveData(const LogEntry& entry, const DataAddress& address);
@@ -94,6 +108,7 @@ class IndexUpdater {
 
   // The state of the current update.
   IndexSnapshot* snapshot_ = nullptr;
+  Progress progress_;
   IndexBatch writes_;
   std::vector<FileId> changed_files_;
   std::vector<std::uint32_t> changed_segments_;
