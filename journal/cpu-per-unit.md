@@ -125,3 +125,47 @@ One server with 64 KiB calls is bound by its protocol loop, at about 30 µs for 
 It takes four round trips and two commits: request, data, request for parity, parity. At 2 ms that is 8 ms and the commits, and
 the target of 10 ms needs one round trip less. Asking for the parity's buffer during the data's commit, and a standing credit, both
 hold one server's buffer while waiting for another, which I3 forbids. Neither was built.
+
+## A third attempt
+
+The target was 3.8 s/GB to write and 3.3 to read, from 7.6 and 5.8; the bare program's 2.9 is the roofline. **These changes do not reach it.**
+The machine was saturated by other work, so the workload was smaller: 16 servers in memory, 1 MiB calls to one file, on four to eight cores. Variants ran
+at the same time on the same cores. Runs of one variant differ by up to 30%, so the counts and the shares of the samples are the better evidence.
+
+The profile of the whole host was flat:
+
+| Share of the samples | Write | Read |
+|---|--:|--:|
+| `sendmsg` and `recvmsg`, with two copies, the kernel's zeroing of socket pages, and wake-ups | 16% | 14% |
+| `pwritev` or `preadv` | 4% | 8% |
+| Ranks: starting, their data, and their copy | 16% | 17% |
+| etcd and the metadata service | 10% | 5% |
+| Index threads | 9% | 14% |
+| `operator new`, three quarters of it in one load | 6% | 6% |
+| Page faults of the mounts | 3% | 2% |
+| Record hash | 1.3% | 1.2% |
+
+| Kept | Evidence |
+|---|---|
+| A [write buffer](index-buffer.md) in front of RocksDB | About 0.15 s/GB of writes |
+| [Small queries and updates on the loop](index-buffer.md#small-jobs-on-the-event-loop) | Servers: 11% less to read, 19% less to write. 27% fewer context switches. |
+| A thread pool wakes one thread for a burst of jobs, the one that ran last | Context switches for each unit read: 3.4 to 1.9, measured with the buffer and the next four |
+| `operator new` prefetches mimalloc's next free block | Not timed alone. With the next row, `operator new` fell from 6.4% to about 4% of a read's samples, at 32 servers. |
+| A condition's waiter is a local variable | Three allocations instead of seven for each promise |
+| The record hash uses AVX-512 | 1.5 instead of 4.1 µs for 64 KiB. That is less than the CRC, so it stays on the loop, in a pass of its own. |
+| `-fno-semantic-interposition -fno-plt` | Not timed alone |
+
+The buffer and the last five together took the servers from 3.86 to 2.91 s/GB for writes, and from 2.34 to 2.05 for reads (mean of two runs).
+
+| Not kept | Result |
+|---|---|
+| Shared buffers on huge pages, with `MADV_COLLAPSE` | A 4 MiB buffer costs 1.5 instead of 7.1 ms from its creation to its end, in a loop. In the cluster, zeroing each new huge page took 5 ms, probably because this virtual machine returns free memory to its host, and the total did not fall. |
+| The same with `MADV_POPULATE_WRITE` | 6.1 ms in that loop: 1% of the workload |
+| `MIMALLOC_LARGE_OS_PAGES=1` | 4 to 13% less in the medians of two series. A server then has 64 MiB resident instead of 40, and a mount does not return the memory of its writes. |
+| A delay of 5 s before mimalloc returns memory | No gain |
+| `SCHED_BATCH` for the servers | 11% less to read in one series, and 18% more to write. For all processes, 27% less to write in another. |
+| A read cache that reuses a slot as soon as it is delivered | No gain |
+| Sockets directly in the main loop's epoll set | Not built: the inner `epoll_wait` is 0.2% of the samples. |
+
+One flow for all of a mount's calls to a server was not built. Their frames already share system calls, so it could save only a part of the protocol
+logic, which is about a fifth of a read's samples. The five copies remain. `MSG_ZEROCOPY` and io_uring were not measured again.
