@@ -19,7 +19,7 @@ Nothing in a request shows either case. It gets no interrupt, and one failed req
 | [Writes at offset -1 replace each other](bugs/io-uring-file-offset.md) | The [guard](io-uring-offsets.md) refuses them. A slot can now be reused before its request is read, so the mount saves the rings during the poll that precedes each call. |
 | [An append overwrites a completed write](bugs/append-overwrites-asynchronous-write.md) | The mount raises the inode before each reply. Only a request that is known to hold the lock may inflate the inode or forget its earlier sizes. |
 | [A failed write truncates the file](bugs/failed-asynchronous-write-truncates.md) | The kernel's truncate has a size that the mount has stored, so `ResolveTruncate` recognizes it. |
-| [A killed job's write replaces its restart](bugs/io-uring-write-overwrites-restart.md) | After `Ready` and before the data, an io_uring write checks that its process still has descriptors. This is the fence of `specs/writer_fence.pml`, with another condition. Exiting waits for libaio's calls. |
+| [A killed job's write replaces its restart](bugs/io-uring-write-overwrites-restart.md) | After `Ready` and before the data, an io_uring write checks that its process still has descriptors. This is the fence for lost locks, with another condition; it has no model of its own. Exiting waits for libaio's calls. |
 
 ## Options
 
@@ -63,4 +63,4 @@ MiB/s of 256 MiB on 16 disks of 100 MiB/s with parity, verified through a second
 ## Tests
 
 `tests/mount/async_io_test.cc`. With `STRIPEFLOW_TEST_ASYNC_IO=1`, any test of `mount_test` mounts with `--async-io`; the `WithAsyncIo` tests run a part of them that way.
-In QEMU without KVM, the mode was on by default on Linux 6.12.124 and off on 6.1. A part of the tests ran with it. On 6.1, a libaio write at the file offset got `EIO` in a process with a ring.
+In QEMU without KVM, the mode was on by default on Linux 6.12.124 and off on 6.1. Eleven tests passed with it on 6.12, and two on 6.1, where a libaio write at the file offset got `EIO` in a process with a ring.

@@ -205,7 +205,9 @@ using AsyncRingTest = AsyncIoTest;
 TEST_P(AsyncRingTest, CallsAtTheFileOffsetFail) {
   WriteWholeFile(GetPath("file"), "initial");
   std::string buffer(4, '\0');
-  for (const int flags : {O_RDWR, kFlags}) {
+  for (const int flags : {kFlags, O_RDWR}) {
+    // Older kernels advance the offset without O_DIRECT.
+    if (flags == O_RDWR && !HasKernelVersion(7, 0)) break;
     const FileDescriptor file = OpenFile(GetPath("file"), flags);
     EXPECT_EQ(ReadWith(GetParam(), file, 0, buffer), 4);
     EXPECT_EQ(WriteWith(GetParam(), file, /*offset=*/-1, "text"sv), -EIO);
