@@ -43,8 +43,9 @@ A file needs the lease of all its servers, and 2 s without a change. So listings
 ### Bounded pages
 
 etcd 3.4 visits every key of a range whatever the limit. The common prefix of a full page is known to hold a page of keys, so later reads end with the longest such prefix.
-With pages of 32 and 20,000 names, a listing visits each name at most 30 times for decimal names and 43 times for random hexadecimal ones, instead of 312.
-The factor grows with the logarithm of the size. Reading all keys once to find the boundaries would need memory for all of them.
+At its end they try the next prefix of that length. With pages of 32 and 20,000 names, a listing visits each name 7 to 13 times, instead of 312.
+Without that second rule it was up to 43 times, and 25,000 and 200,000 real files cost etcd 0.14 and 2.62 s of CPU time. With it they cost 0.13 and 1.75 s, in one run each on a busy machine.
+The table below is from before it. The factor still grows with the logarithm of the size. Reading all keys once to find the boundaries would need memory for all of them.
 
 `RangePager` serves directories, the list of files, stored outcomes, the compaction of events, the records of migrations, the scan of a restore, and quota counts.
 The other ranges are bounded by the servers, a session's open files or the event horizon, apart from a restore's staged replacements. An `rmdir` that fails visits the directory's names once.

@@ -18,8 +18,9 @@ class RangePager {
  private:
   static constexpr std::size_t kMaxPrefixCount = 4096;
 
-  std::string FindEnd(const KeyRange& range) const;
-  void RecordPage(const std::vector<KeyValue>& entries);
+  // Returns the longest known prefix of `key`, which may be empty.
+  std::string FindPrefix(std::string_view key) const;
+  void AddPrefix(std::string prefix);
 
   std::set<std::string, std::less<>> prefixes_;
 };

@@ -43,9 +43,9 @@ class RangePagerTest : public MetaFixture {
 TEST_F(RangePagerTest, AListingVisitsEachNameAFewTimes) {
   std::mt19937_64 random(1);
   EXPECT_LE(CountVisitsPerName([](std::size_t index) { return fmt::format("rank-{:08}", index); }),
-            30);
-  EXPECT_LE(CountVisitsPerName([](std::size_t index) { return std::to_string(index); }), 30);
-  EXPECT_LE(CountVisitsPerName([&](std::size_t) { return fmt::format("{:016x}", random()); }), 50);
+            16);
+  EXPECT_LE(CountVisitsPerName([](std::size_t index) { return std::to_string(index); }), 16);
+  EXPECT_LE(CountVisitsPerName([&](std::size_t) { return fmt::format("{:016x}", random()); }), 16);
 }
 
 TEST_F(RangePagerTest, NamesMayEndWithTheHighestByte) {
@@ -54,7 +54,7 @@ TEST_F(RangePagerTest, NamesMayEndWithTheHighestByte) {
     for (; index != 0; index /= 4) name += static_cast<char>(0xfc + index % 4);
     return name + '\xff';
   };
-  EXPECT_LE(CountVisitsPerName(make_name), 30);
+  EXPECT_LE(CountVisitsPerName(make_name), 16);
 }
 
 }  // namespace
