@@ -367,7 +367,8 @@ struct FetchParityRequest {
   using Reply = ParityGroup;
   FileId file = 0;
   FragmentKey member;
-  SF_FIELDS(file, member)
+  bool is_background = false;
+  SF_FIELDS(file, member, is_background)
 };
 
 struct DiskRate {

@@ -162,7 +162,10 @@ struct ReconcileReply {
   WindowBound unprotected_end;
   // A disk had no room for data or parity, so the pass must be repeated.
   bool lacks_space = false;
-  SF_FIELDS(next, next_offset, deferred_offsets, has_unreadable_data, unprotected_end, lacks_space)
+  // A pass with `merges_groups` would save space.
+  bool has_narrow_groups = false;
+  SF_FIELDS(next, next_offset, deferred_offsets, has_unreadable_data, unprotected_end, lacks_space,
+            has_narrow_groups)
 };
 
 // Asks a file's coordinator to protect the live fragments and free the dead ones in one window
@@ -189,8 +192,10 @@ struct ReconcileRequest {
   bool is_optional = false;
   // For the repair after a rebuild, which has put narrower groups on the other disks.
   bool widens_groups = false;
+  // With `is_reclamation`: the pass also compacts a window that has hardly any dead bytes.
+  bool merges_groups = false;
   SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_reclamation, records_losses,
-            share_percent, is_optional, widens_groups)
+            share_percent, is_optional, widens_groups, merges_groups)
 
   double GetShare() const { return std::min(share_percent / 100.0, 1.0); }
 };
@@ -405,6 +410,13 @@ struct TrimRequest {
   SF_FIELDS(token, orders, member_keys)
 };
 
+// A group whose members all join a new one, so that its parity can be read instead of them.
+struct ParitySource {
+  ServerId holder = 0;
+  FragmentKey member;
+  SF_FIELDS(holder, member)
+};
+
 // Makes the holder fetch the members, and store their parity as a new group.
 struct BuildGroupRequest {
   static constexpr MessageType kType = 73;
@@ -414,7 +426,8 @@ struct BuildGroupRequest {
   // The only member is lost. Its descriptor is kept with parity that fails its checksum, so that
   // the home still knows of the loss after losing its disk.
   bool is_placeholder = false;
-  SF_FIELDS(token, members, is_placeholder)
+  std::vector<ParitySource> sources;
+  SF_FIELDS(token, members, is_placeholder, sources)
 };
 
 struct FreeRequest {

@@ -19,10 +19,11 @@ class Throttle {
   // On a slow disk, a client's record can wait for longer than kIdleTime.
   void BeginForegroundAppend() { ++pending_append_count_; }
   void EndForegroundAppend() { --pending_append_count_; }
-  bool IsForegroundActive() const {
-    if (pending_append_count_ > 0) return true;
-    return last_request_time_ && loop_.Now() - *last_request_time_ < kIdleTime;
+  bool IsIdleFor(Duration duration) const {
+    return pending_append_count_ == 0 &&
+           (!last_request_time_ || loop_.Now() - *last_request_time_ >= duration);
   }
+  bool IsForegroundActive() const { return !IsIdleFor(kIdleTime); }
 
   // New files leave an acting owner out, so it learns of clients from the replies of its delegates.
   void NoteDelegateReply(bool has_clients) {

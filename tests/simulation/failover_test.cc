@@ -408,6 +408,23 @@ TEST_F(UnreachableServerTest, ShardMovesOnlyAwayFromAServerThatIsCutOffFromAllPe
   }
 }
 
+TEST_F(UnreachableServerTest, OwnerThatIsCutOffBeforeItServesGivesUpTheShard) {
+  for (ServerId isolated = 0; isolated < 4; ++isolated) {
+    Start(kNeverRebuilds);
+    for (const ServerId distance : {1, 2, 3}) {
+      scenario_->fabric().Partition(GetServer(isolated).host(),
+                                    GetServer((isolated + distance) % 4).host());
+    }
+    GetServer(4).CutPower();
+    WaitForFailover(4);
+    scenario_->RunFor(3 * config_.lease_duration);
+    EXPECT_NE(GetShard(4).acting_owner, isolated);
+    EXPECT_NE(GetShard(4).acting_owner, kNoServer);
+    scenario_->fabric().HealAll();
+    ExpectFileIntact();
+  }
+}
+
 TEST_F(UnreachableServerTest, EarlierLeaseExpiryDoesNotDelayTheReturn) {
   config_.lease_duration = 5s;
   Start(/*rebuild_delay=*/2s);

@@ -25,6 +25,7 @@ ChangeTracker::ChangeTracker(RedundancyContext& context, CatchUp& catch_up,
       catch_up_(catch_up),
       recovery_(recovery),
       copies_(copies),
+      merges_(context),
       queue_(context, [this](JobKey key, Job& job) { return RunJob(key, job); }),
       exchange_(context, regrouped, queue_, std::bind_front(&ChangeTracker::AddExamination, this)) {
   tasks_.Spawn(SweepFiles());
@@ -233,7 +234,8 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job& job) {
   ReconcileProgress progress{
       .range = GetRange(key.region),
       .is_reclamation = key.region != kAllRegions,
-      .share_percent = static_cast<std::uint8_t>(100 * context_.throttle.backlog_share())};
+      .share_percent = static_cast<std::uint8_t>(100 * context_.throttle.backlog_share()),
+      .merges_groups = job.is_forced};
   if (job.offsets) {
     progress.is_optional = context_.throttle.IsForegroundActive() && !job.is_forced &&
                            job.retry_delay == context_.options.quiet_period;
@@ -247,6 +249,7 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job& job) {
   const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
   SF_CO_RETURN_IF_ERROR(
       co_await ReconcileRange(context_, key.file, coordinator, job.change_time, progress));
+  if (progress.has_narrow_groups) merges_.AddRegion(key.file, key.region);
   if (progress.is_optional) {
     AddJob({key.file, JobKind::kExamine, key.region}, {job.change_time, 0, job.offsets},
            context_.options.quiet_period);

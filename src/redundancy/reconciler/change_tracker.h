@@ -4,6 +4,7 @@
 #include "redundancy/reclamation/obsolete_exchange.h"
 #include "redundancy/reconciler/fragment_window.h"
 #include "redundancy/reconciler/job_queue.h"
+#include "redundancy/reconciler/merge_queue.h"
 #include "redundancy/repair/fragment_recovery.h"
 
 namespace stripeflow {
@@ -63,6 +64,7 @@ class ChangeTracker {
   // Set when a job is dropped because the queue is full.
   bool needs_sweep_ = true;
   std::optional<FileId> sweep_cursor_;  // Set during a sweep.
+  MergeQueue merges_;
   JobQueue queue_;
   ObsoleteExchange exchange_;
   TaskScope tasks_;

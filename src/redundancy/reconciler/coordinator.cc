@@ -127,6 +127,7 @@ const Coordinator::FinishedPass* Coordinator::FindFinishedPass(const ReconcileRe
   if (pass.has_skipped && !request.skips_protected) return nullptr;
   if (pass.is_repair && !request.is_repair) return nullptr;
   if (pass.is_reclamation && !request.is_reclamation) return nullptr;
+  if (pass.reply.has_narrow_groups && request.merges_groups) return nullptr;
   return pass.start <= start && pass.start_time > min_time ? &pass : nullptr;
 }
 

@@ -1,7 +1,9 @@
 #include "redundancy/reconciler/member_fetch.h"
 
-#include "protocol/peer_messages.h"
+#include "base/crc32c.h"
+#include "base/xor.h"
 #include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
 
 namespace stripeflow {
 namespace {
@@ -49,6 +51,24 @@ Task<Result<ByteVector>> DeriveParity(RedundancyContext& context, FileId file,
   co_return MakeError(ENOENT, "no wider group has the members of group={}", group.id);
 }
 
+// Adds the parity of `source` to `parity`, and removes its members from `remaining`. It does
+// neither if that parity is unreadable or has other members.
+Task<> AddSourceParity(PeerTable& peers, FileId file, ParitySource source, ParityGroup& remaining,
+                       MutableByteView parity) {
+  ByteVector data;
+  const FetchParityRequest request{file, source.member, /*is_background=*/true};
+  const Result<ParityGroup> held =
+      co_await peers.Call(source.holder, request, kFetchTimeout, &data);
+  if (!held.ok() || held->members.size() < 2 || data.size() > parity.size() ||
+      ComputeCrc32c(data) != held->crc) {
+    co_return;
+  }
+  auto extra_members = ListExtraMembers(remaining, *held);
+  if (!extra_members) co_return;
+  XorInto(parity, data);
+  remaining.members = std::move(*extra_members);
+}
+
 }  // namespace
 
 Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId file,
@@ -79,15 +99,21 @@ FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options)
 }
 
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
-                                        const ParityGroup& group, IoPriority priority) {
+                                        const ParityGroup& group, IoPriority priority,
+                                        std::span<const ParitySource> sources) {
   Result<ByteVector> derived = co_await DeriveParity(context, file, group);
   if (derived.ok()) co_return ShareBytes(std::move(*derived));
   ByteVector parity(group.GetSize());
+  ParityGroup remaining = group;
+  const auto add_source = [&](std::size_t index) {
+    return AddSourceParity(context.peers, file, sources[index], remaining, parity);
+  };
+  co_await ForEachConcurrently(sources.size(), kMemberFetchConcurrency, add_source);
   const FetchOptions options{
       .priority = priority, .allows_recovery = true, .timeout = kDataCallTimeout};
   const FragmentFetcher fetch = MakeFetcher(context.peers, file, options);
   SF_CO_RETURN_IF_ERROR(
-      co_await XorMembers(context.loop, group.members, kMemberFetchConcurrency, fetch, parity));
+      co_await XorMembers(context.loop, remaining.members, kMemberFetchConcurrency, fetch, parity));
   co_return ShareBytes(std::move(parity));
 }
 

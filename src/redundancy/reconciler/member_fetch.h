@@ -3,6 +3,7 @@
 #include <span>
 
 #include "protocol/data_messages.h"
+#include "protocol/peer_messages.h"
 #include "protocol/reconstruction.h"
 #include "redundancy/context.h"
 
@@ -34,11 +35,13 @@ Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, 
 FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options);
 
 // Returns the XOR of the members of `group`. Homes recover the members that they lack. If this
-// server holds a group with those members and a few more, only the latter are read. With
+// server holds a group with those members and a few more, only the latter are read. The parity
+// of each usable one of `sources` is read instead of its members. With
 // `priority` kBackground, it fails with ENOSPC if a home has no room for a recovered member.
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
                                         const ParityGroup& group,
-                                        IoPriority priority = IoPriority::kBackground);
+                                        IoPriority priority = IoPriority::kBackground,
+                                        std::span<const ParitySource> sources = {});
 
 // Returns the bytes of `extents` from the `data` of `fragment`.
 Result<ByteVector> CopyExtents(const Fragment& fragment, ByteView data,

@@ -278,13 +278,19 @@ Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request
   if (request.is_placeholder) id %= kPlaceholderIdLimit;
   ParityGroup group{id, std::move(request.members)};
   SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.settings.chunk_size));
+  if (request.sources.size() > group.members.size()) {
+    co_return MakeError(EINVAL, "source_count={} exceeds member_count={}", request.sources.size(),
+                        group.members.size());
+  }
   const Semaphore::Permit permit = co_await build_permits_.Acquire();
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   SharedBytes parity;
   if (request.is_placeholder) {
     parity = MakePlaceholderParity(group);
   } else {
-    SF_CO_ASSIGN_OR_RETURN(parity, co_await ComputeParity(context_, request.token.file, group));
+    SF_CO_ASSIGN_OR_RETURN(
+        parity, co_await ComputeParity(context_, request.token.file, group, IoPriority::kBackground,
+                                       request.sources));
   }
   group.crc = ComputeCrc32c(parity.view);
   const Record record = PutGroup{request.token.file, std::move(group)};

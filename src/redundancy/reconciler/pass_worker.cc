@@ -96,6 +96,10 @@ Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass, const Reconcil
     }
     co_return outcome;
   }
+  if (request.is_reclamation && !request.merges_groups && CanOnlyMergeGroups(pass.state())) {
+    reply.has_narrow_groups = true;
+    co_return outcome;
+  }
   // The rest is probably being overwritten too, and regrouped fragments would need passes again.
   if (request.is_reclamation && freed_bytes > kMinFreedFraction * dead_bytes) {
     if (freed_bytes < dead_bytes || pass.state().has_full_disk) {

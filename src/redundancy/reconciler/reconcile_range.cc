@@ -91,7 +91,8 @@ class RangeDriver {
                                    .records_losses = progress_.records_losses,
                                    .share_percent = progress_.share_percent,
                                    .is_optional = progress_.is_optional,
-                                   .widens_groups = progress_.widens_groups};
+                                   .widens_groups = progress_.widens_groups,
+                                   .merges_groups = progress_.merges_groups};
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context_.peers.Call(coordinator_, request, kReconcileTimeout));
     if (!reply.lacks_space) unfinished_starts_.erase(start);
@@ -105,6 +106,7 @@ class RangeDriver {
       AddToHull(progress_.deferred_offsets, *reply.deferred_offsets);
     }
     progress_.has_unreadable_data |= reply.has_unreadable_data;
+    progress_.has_narrow_groups |= reply.has_narrow_groups;
     // Otherwise the passes would follow a file that grows faster than they advance.
     if (++window_count_ == kMaxUnboundedWindowCount && reply.next < kEndOfFile &&
         progress_.range.end.offset >= kMaxFileSize) {

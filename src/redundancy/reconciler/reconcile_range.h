@@ -15,6 +15,7 @@ struct ReconcileProgress {
   bool records_losses = false;
   std::uint8_t share_percent = 0;
   bool widens_groups = false;
+  bool merges_groups = false;
   bool is_optional = false;
   // If set, each request holds a permit of `window_weight`.
   WeightedSemaphore* window_permits = nullptr;
@@ -23,6 +24,7 @@ struct ReconcileProgress {
   WindowBound unprotected_end;
   std::optional<Extent> deferred_offsets;
   bool has_unreadable_data = false;
+  bool has_narrow_groups = false;
 };
 
 // Has the coordinator of `file` reconcile `progress.range`, in passes that begin after

@@ -447,6 +447,8 @@ Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
     const GroupMember& added = request.members.emplace_back(MakeMember(member, trimmed));
     occupied.push_back(added.fragment.home);
     if (added.delegate) occupied.push_back(added.delegate->server);
+    if (member.source_holder != kNoServer)
+      request.sources.push_back({member.source_holder, member.key});
   }
   if (members.front().excluded_holder != kNoServer)
     occupied.assign(1, members.front().excluded_holder);

@@ -6,6 +6,7 @@
 #include "base/crc32c.h"
 #include "base/mix_bits.h"
 #include "redundancy/extents.h"
+#include "redundancy/reconciler/merge_packing.h"
 
 namespace stripeflow {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 // the whole window shrinks by the second fraction.
 constexpr double kMaxWasteRatio = 1.08;
 constexpr double kMinSavedFraction = 0.04;
+// With fewer dead bytes than this part of a window, a compaction is for its narrow groups.
+constexpr double kMinDeadFraction = kMinSavedFraction / 4;
 
 enum class Goal : std::uint8_t { kFree, kProtect, kWiden, kCompact };
 
@@ -49,6 +52,7 @@ class Planner {
     });
     for (auto& [key, item] : items_) DecideFragment(key, item);
     if (goal == Goal::kProtect && !state.acting_servers.empty()) NarrowGroups();
+    if (goal == Goal::kCompact || goal == Goal::kWiden) MergeWholeGroups();
     if (goal != Goal::kFree) FormGroups();
   }
 
@@ -351,6 +355,47 @@ class Planner {
     return members;
   }
 
+  // The new holder then reads only the old parity.
+  void MergeWholeGroups() {
+    std::map<FragmentKey, PlannedMember> candidates;
+    for (const auto& [member, size] : unprotected_) {
+      const Item& item = items_.at(member.key);
+      if (size == item.GetSize() && state_.GetLocation(*item.known) == member.key.home)
+        candidates.emplace(member.key, member);
+    }
+    std::vector<NarrowGroup> groups;
+    std::vector<std::vector<PlannedMember>> group_members;
+    for (const std::size_t index : plan_.freed_groups) {
+      const HeldGroup& held = state_.groups[index];
+      const auto is_candidate = [&](const GroupMember& member) {
+        return candidates.contains(member.fragment.GetKey());
+      };
+      if (held.group.members.size() < 2 || !std::ranges::all_of(held.group.members, is_candidate) ||
+          !IsDispersed(held)) {
+        continue;
+      }
+      NarrowGroup& group = groups.emplace_back(NarrowGroup{.parity_size = held.group.GetSize()});
+      std::vector<PlannedMember>& members = group_members.emplace_back();
+      for (const GroupMember& member : held.group.members) {
+        group.domains.push_back(state_.placement.GetDomain(member.fragment.home));
+        group.data_size += member.fragment.GetSize();
+        members.push_back(candidates.extract(member.fragment.GetKey()).mapped());
+      }
+      members.front().source_holder = held.holder;
+    }
+    std::set<FragmentKey> merged_keys;
+    for (const auto& indexes : PackWholeGroups(groups, state_.max_member_count, kMaxWasteRatio)) {
+      std::vector<PlannedMember>& members = plan_.new_groups.emplace_back();
+      for (const std::size_t index : indexes)
+        std::ranges::copy(group_members[index], std::back_inserter(members));
+      for (const PlannedMember& member : members) merged_keys.insert(member.key);
+      saved_bytes_ -= groups[indexes.front()].parity_size;
+    }
+    std::erase_if(unprotected_, [&](const Unprotected& fragment) {
+      return merged_keys.contains(fragment.member.key);
+    });
+  }
+
   // Parity is as large as the largest member, so members of similar sizes go together.
   void FormGroups() {
     const auto get_rank = [this](const Unprotected& fragment) {
@@ -420,6 +465,17 @@ WindowPlan PlanCompaction(const WindowState& state) {
       plan.trims, [&](const TrimOrder& trim) { return state.fragments.at(trim.key).needs_trim; });
   if (!has_needed_trim && planner.saved_bytes() < kMinSavedFraction * window_size) return {};
   return plan;
+}
+
+bool CanOnlyMergeGroups(const WindowState& state) {
+  std::uint64_t window_size = 0;
+  std::uint64_t live_size = 0;
+  for (const auto& [key, known] : state.fragments) {
+    if (known.needs_trim) return false;
+    window_size += known.entry.fragment.GetSize();
+    live_size += SumSizes(known.live_extents);
+  }
+  return !state.has_full_disk && window_size - live_size < kMinDeadFraction * window_size;
 }
 
 bool HasUnreadableData(const WindowState& state) {

@@ -66,6 +66,8 @@ struct PlannedMember {
   ServerId preferred_holder = kNoServer;
   // For a placeholder: all descriptors of the fragment are in this server's domain so far.
   ServerId excluded_holder = kNoServer;
+  // It holds an old group of this member, all of whose members are in the new one. Set for one.
+  ServerId source_holder = kNoServer;
 };
 
 // The steps run in this order, each only after the previous one has succeeded (I14).
@@ -104,6 +106,9 @@ WindowPlan PlanWidening(const WindowState& state);
 
 // False if PlanCompaction would be empty once `protection` is executed, or is not worth its cost.
 bool MayCompactAfter(const WindowState& state, const WindowPlan& protection);
+
+// Whether the window has too few dead bytes for a compaction, which would then only save parity.
+bool CanOnlyMergeGroups(const WindowState& state);
 
 bool LacksSpace(const WindowState& state);
 bool HasUnreadableData(const WindowState& state);

@@ -113,7 +113,7 @@ Task<Result<SharedBytes>> FetchService::FetchFromDelegate(const FetchFragmentReq
 Task<Result<ParityGroup>> FetchService::HandleFetchParity(CallContext& call,
                                                           FetchParityRequest request) {
   const FileId file = request.file;
-  const IoPriority priority = IoPriority::kForeground;
+  const IoPriority priority = GetPriority(request.is_background);
   SF_CO_ASSIGN_OR_RETURN(auto permit, co_await parity_budget_.Acquire(call.session, priority));
   SF_CO_ASSIGN_OR_RETURN(auto groups, co_await FindGroups(context_.store, file, request.member));
   if (groups.empty()) co_return MakeNoGroupError(file, request.member);
