@@ -29,6 +29,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 
 - [A log against writing in place](log-store.md)
 - [The index: RocksDB against LMDB](index-choice.md)
+- [A write buffer in front of the index](index-buffer.md)
 - [When to commit, and how much](batch-policy.md)
 - [Restart reads from a log](read-prefetch.md)
 - [One scheduler for each disk](io-scheduler.md)
@@ -51,6 +52,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Overwritten data on full disks](full-disks.md)
 - [Reusing a checkpoint's name](name-reuse.md)
 - [Overwriting a checkpoint in place](whole-overwrites.md)
+- [Merging narrow groups](merging-narrow-groups.md)
 - [What parity costs a client](parity-cost.md)
 - [Straggler detection](straggler-detection.md)
 - [Handoff and reconstruction](write-handoff.md)
@@ -77,6 +79,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [One engine for each host](host-engine.md)
 - [One rank's copies](one-rank-copies.md)
 - [Write-behind](write-behind.md)
+- [Write-behind for real programs](write-behind-for-real-programs.md)
 
 ## Metadata and operation
 
@@ -89,6 +92,8 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [The end of tombstones](tombstones.md)
 - [Keeping etcd below its quota](etcd-space.md)
 - [Old etcd disks and stale reads](etcd-rollback.md)
+- [A stored set of witnesses](etcd-witnesses.md)
+- [Isolating the control plane](control-plane.md)
 - [Commands that act on ids, and permissions in the transaction](acting-on-ids.md)
 - [Quotas, hard links and load by job](quotas.md)
 - [Starting a cluster on one host](local-cluster.md)
@@ -121,6 +126,7 @@ replaced mechanisms that had caused several:
 - [Fences for mapped stores](fences-for-mapped-stores.md)
 - [io_uring offsets that the kernel does not advance](io-uring-offsets.md)
 - [Mapped pages are updated in place](pages-updated-in-place.md)
+- [`splice` of mapped pages](splice-of-mapped-pages.md)
 - [Records that outlast etcd](restore-witnesses.md)
 - [Stall detection](stall-detection.md)
 - [The wall clock](wall-clock.md)
