@@ -76,6 +76,9 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Path calls that race another mount](path-races.md)
 - [Shared files and large calls through the mount](shared-file-writes.md)
 - [How the preload library takes over data calls](preload-library.md)
+- [Staged writes](staged-writes.md)
+- [Concurrent libaio and io_uring calls](async-io.md)
+- [Why a job was slow](job-summary.md)
 - [One engine for each host](host-engine.md)
 - [One rank's copies](one-rank-copies.md)
 - [Write-behind](write-behind.md)
@@ -88,6 +91,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Round trips of a metadata call](metadata-round-trips.md)
 - [A cache lease for lookups](metadata-cache.md)
 - [Creates outside the directory's lock](parallel-creates.md)
+- [Listings](listings.md)
 - [What grew over a thousand rotations](flat-year.md)
 - [The end of tombstones](tombstones.md)
 - [Keeping etcd below its quota](etcd-space.md)
