@@ -24,3 +24,5 @@ A first version found no peers in a cluster on one host, where each disk counts 
 
 **Tests:** `ShortRollbackTest.AStartAfterAMetadataOutageWaitsForAPeerWithItsPosition` fails without the fix.
 `APeerWhoseLeaseHasExpiredConfirmsNoWrite` passed before it too: a peer without a lease did not answer.
+
+[Commit records](../commit-records.md) have since replaced this mechanism.

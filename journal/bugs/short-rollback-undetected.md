@@ -29,3 +29,5 @@ A location record now passes through the queue of a slow link twice, which lower
 that queue's limit gave 91%.
 
 **Tests.** `ShortRollbackTest.*`. The random runs now make short rollbacks with failover, without parity and beyond it.
+
+[Commit records](../commit-records.md) have since replaced this mechanism.

@@ -14,3 +14,5 @@ every few samples, and a slow link was not detected in 2 s. The round trip to th
 **Cost.** No message or flush (counted). A server whose own metadata service is slow is no longer bypassed.
 
 **Test.** `StallTest.SlowEtcdMakesNoServerSlow`
+
+[Commit records](../commit-records.md) have since replaced this mechanism.

@@ -11,4 +11,6 @@ The start then needed the lost peer, whose replacement cannot register while ano
 
 **Cost.** For up to one heartbeat after such a race, a metadata outage can make that server's writes wait.
 
-**Test.** `ShortRollbackTest.APeerThatRestartsWhileItIsChosenConfirmsTheDiskBesideALostOne`
+**Test.** `ShortRollbackTest.APeerThatHasRestartedConfirmsTheDiskBesideALostOne`
+
+[Commit records](../commit-records.md) have since replaced this mechanism.

@@ -105,7 +105,7 @@ TEST_P(CommitRecordTest, ReadsAndWritesContinueWithoutEtcdForHalfALease) {
 
 TEST_P(CommitRecordTest, ARollbackByOneWriteIsDetectedBesideAnyAbsentDomain) {
   for (std::uint32_t step = 1; step < kServerCount; ++step) {
-    CreateCluster(step);
+    CreateCluster();
     ServerNode& home = scenario_->GetHome(*file_, 0);
     const simulator::DriveContents snapshot = home.drive().contents();
     scenario_->metas()[0]->Kill();
@@ -121,7 +121,7 @@ TEST_P(CommitRecordTest, ARollbackByOneWriteIsDetectedBesideAnyAbsentDomain) {
 
 TEST_P(CommitRecordTest, ARollbackIsDetectedAfterAPowerLossOfAllServersBesideAnyAbsentDomain) {
   for (std::uint32_t step = 1; step < kServerCount; ++step) {
-    CreateCluster(step);
+    CreateCluster();
     ServerNode& home = scenario_->GetHome(*file_, 0);
     const simulator::DriveContents snapshot = home.drive().contents();
     scenario_->metas()[0]->Kill();

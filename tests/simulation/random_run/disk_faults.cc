@@ -180,9 +180,29 @@ Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
     spdlog::info("{}: published position reset to {}", server.host(), snapshot_position);
     cluster_.ResetPublishedPosition(server.id(), snapshot_position);
     faults_.Spawn(EraseDriveIfPeerExpires(server));
+  } else if (random_.Draw(0.5)) {
+    faults_.Spawn(KeepHolderAbsent({server.id(), snapshot_position}));
   }
   co_await WaitForFaultEnd();
   server.Start();
+}
+
+// If only one holder has groups with the lost fragments, no scan of the others reveals the
+// rollback.
+Task<> FaultInjector::KeepHolderAbsent(ServerPosition snapshot) {
+  const auto has_lost_member = [&](const auto& peer) {
+    return peer->store() != nullptr &&
+           peer->store()->GetMaxMemberPosition(snapshot.server) > snapshot.position;
+  };
+  if (std::ranges::count_if(cluster_.servers(), has_lost_member) != 1) co_return;
+  ServerNode& holder = **std::ranges::find_if(cluster_.servers(), has_lost_member);
+  const Reservation reservation = Reserve(holder);
+  if (!reservation) co_return;
+  cluster_.coverage.Add("disk.rollbacks_beside_absent_holder");
+  holder.CutPower();
+  co_await SleepFor(loop_, 3 * plan_.cluster.lease_duration);
+  workload_.StartBurst();
+  co_await SleepFor(loop_, plan_.cluster.lease_duration);
 }
 
 // After a hidden rollback, one peer may have the only record of a write, and the scan skips a peer

@@ -105,6 +105,7 @@ class FaultInjector {
   Task<> EraseDrive(ServerNode& server, bool keeps_log);
   Task<> RollBackDisk() { return RollBackDiskBy(plan_.duration); }
   Task<> RollBackDiskBy(Duration max_age);
+  Task<> KeepHolderAbsent(ServerPosition snapshot);
   Task<> EraseDriveIfPeerExpires(ServerNode& server);
   // Returns the server's drive with only some parts of `snapshot`, or with a truncated log.
   simulator::DriveContents RestorePartially(ServerNode& server,
