@@ -199,6 +199,8 @@ class ServerCommand : public Command {
     const Status status = co_await server.Run();
     is_replaced_ = status.code() == kSupersededError && server.GetStatus().incarnation == 0;
     server_options_.delayed_return_count = server.GetDelayedReturnCount();
+    server_options_.previous_position =
+        std::max(server_options_.previous_position, directory.store->GetPosition());
     co_return status;
   }
 

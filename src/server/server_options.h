@@ -44,6 +44,8 @@ struct ServerOptions {
   ServerId acting_owner = kNoServer;
   // How often StorageServer::Run has returned kShardMovedError in this process.
   std::uint32_t absence_count = 0;
+  // The highest log position that the disk had at the end of an earlier run in this process.
+  LogPosition previous_position = 0;
   // How many recent ones of those runs ended because the server was too slow or unreachable.
   std::uint32_t delayed_return_count = 0;
   std::string listen_address = "127.0.0.1:0";

@@ -204,6 +204,31 @@ TEST_P(CommitRecordTest, AWriteSendsAgainWhatARollbackHasLostBeforeItsRecord) {
   }
 }
 
+TEST(ReturningProcessTest, ARollbackBeforeItReopensItsDiskIsDetectedBesideAnyAbsentDomain) {
+  for (std::uint32_t step = 1; step < kServerCount; ++step) {
+    Scenario scenario({.server_count = kServerCount});
+    TrackedFile& file = scenario.CreateFile();
+    scenario.Write(file, {kStripeSize, kRowSize - kStripeSize});
+    scenario.RunFor(3s);
+    ServerNode& home = scenario.GetHome(file, 0);
+    home.ReplaceDriveAtReopen(home.drive().contents());
+    scenario.Write(file, kUnit);
+    home.SetPaused(true);
+    ASSERT_LT(ReadEtcdPosition(scenario, home.id()), home.store()->GetPosition());
+    scenario.RunFor(3 * scenario.config.lease_duration);
+    ServerNode& absent = scenario.GetHome(file, step * kStripeSize);
+    absent.CutPower();
+    scenario.RunFor(2 * scenario.config.lease_duration);
+    home.SetPaused(false);
+    const auto read = scenario.Start(scenario.client().Read(file, {kUnit}, kLongTimeout));
+    scenario.RunFor(5 * scenario.config.lease_duration);
+    absent.Start();
+    SF_EXPECT_OK(scenario.Wait(read));
+    ASSERT_TRUE(scenario.RunUntilHealthy());
+    EXPECT_EQ(scenario.Read(file, kUnit, 1).size(), kUnit.size);
+  }
+}
+
 TEST(CommitRecordSpreadTest, TheRecordsOfAlignedWritesReachEveryServer) {
   Scenario scenario({.server_count = kServerCount});
   TrackedFile& file = scenario.CreateFile();

@@ -119,8 +119,9 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
   request.disk_id = identity.disk_id;
   SF_CO_ASSIGN_OR_RETURN(RegisterReply reply,
                          co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
-  // The query follows the registration, since it fences the earlier incarnations.
-  LogPosition peer_position = 0;
+  // A returning process knows its last position itself. The query of another follows the
+  // registration, since it fences the earlier incarnations.
+  LogPosition known_position = options.IsActing() ? 0 : options.previous_position;
   // Until the repair that a restore of etcd orders has ended, any server may have the last
   // position.
   const bool follows_restore = view.settings.redundancy == Redundancy::kNone && reply.repair &&
@@ -128,14 +129,16 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
                                reply.view.restore_state != RestoreState::kNone;
   if ((follows_restore || reply.disk_state == DiskState::kUnclean) && !request.is_returning &&
       options.queries_peer_positions) {
-    peer_position = co_await QueryPeerPositions(meta, network, options, reply, follows_restore);
+    const LogPosition position =
+        co_await QueryPeerPositions(meta, network, options, reply, follows_restore);
+    known_position = std::max(known_position, position);
   }
   // The pending repair already covers what earlier incarnations have acknowledged.
   if (!follows_restore && reply.repair &&
-      GetIncarnation(peer_position) < reply.repair->stale_incarnation)
-    peer_position = 0;
-  while (peer_position > request.position && reply.disk_state != DiskState::kStale) {
-    const PublishPositionRequest publication{options.server_id, reply.incarnation, peer_position};
+      GetIncarnation(known_position) < reply.repair->stale_incarnation)
+    known_position = 0;
+  while (known_position > request.position && reply.disk_state != DiskState::kStale) {
+    const PublishPositionRequest publication{options.server_id, reply.incarnation, known_position};
     std::ignore = co_await meta.Call(publication, meta.loop().Now() + kCallTimeout);
     SF_CO_ASSIGN_OR_RETURN(
         reply, co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));

@@ -68,10 +68,12 @@ void ServerNode::DestroyProgram() {
 // Like the server command.
 Task<Status> ServerNode::RunServer() {
   options_.delayed_return_count = 0;
+  options_.previous_position = 0;
   for (options_.absence_count = 0;; ++options_.absence_count) {
     const Status status = co_await ServeDrive();
     if (status.code() != kShardMovedError) co_return status;
     options_.delayed_return_count = server_->GetDelayedReturnCount();
+    options_.previous_position = std::max(options_.previous_position, store_->GetPosition());
     server_.reset();
     store_.reset();
     if (next_contents_) drive_.contents() = *std::exchange(next_contents_, std::nullopt);
