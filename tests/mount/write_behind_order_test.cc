@@ -1,5 +1,8 @@
 // A buffered write is ordered when it returns, however late its data is sent.
 
+#include <sys/sendfile.h>
+
+#include <map>
 #include <random>
 #include <thread>
 
@@ -53,6 +56,54 @@ TEST_P(WriteBehindOrderTest, AnotherMountsTruncateRemovesOnlyTheEarlierWrites) {
     WriteAt(file, 0, "kept");
     ASSERT_EQ(::fsync(file.get()), 0);
     EXPECT_TRUE(ReadAt(other, 0, kMiB) == "kept");
+    EXPECT_EQ(GetAttributes(file).st_size, 4);
+  }
+}
+
+TEST_P(WriteBehindOrderTest, EachCallSeesAnotherMountsTruncateOfABufferedWrite) {
+  const std::string path = GetPath("file");
+  const FileDescriptor file = OpenFile(path);
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  const FileDescriptor sink = OpenFile("/dev/null", O_WRONLY);
+  const auto get_size_by_sendfile = [&] {
+    off_t offset = 0;
+    return ::sendfile(sink.get(), file.get(), &offset, kMiB);
+  };
+  const auto get_size_by_read_at_end = [&] {
+    return ReadAt(file, 990, 100).empty() ? ReadAt(file, 0, kMiB).size() : 1000;
+  };
+  const auto get_size_by_write = [&] {
+    const off_t offset = ::lseek(file.get(), 0, SEEK_END);
+    WriteAt(file, offset, "b");
+    EXPECT_EQ(GetAttributes(file).st_size, offset + 1);
+    return offset;
+  };
+  const std::map<std::string, std::function<off_t()>> size_getters = {
+      {"fstat", [&] { return GetAttributes(file).st_size; }},
+      {"stat", [&] { return GetAttributes(path).st_size; }},
+      {"SEEK_END", get_size_by_write},
+      {"SEEK_HOLE", [&] { return ::lseek(file.get(), 0, SEEK_HOLE); }},
+      {"read", get_size_by_read_at_end},
+      {"sendfile", get_size_by_sendfile}};
+  for (const auto& [name, get_size] : size_getters) {
+    // The servers have size=100, and the buffered write ends at 1000.
+    for (const off_t size : {10, 100, 500}) {
+      ASSERT_EQ(::ftruncate(file.get(), 100), 0);
+      WriteAt(file, 0, std::string(1000, 'a'));
+      ASSERT_EQ(::ftruncate(other.get(), size), 0);
+      EXPECT_EQ(get_size(), size) << name;
+    }
+  }
+}
+
+TEST_P(WriteBehindOrderTest, TheSizeIncludesOnlyTheBufferedWritesAfterATruncate) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  // The two writes have different homes, and then the same.
+  for (const off_t offset : {kUnitSize, 3 * kUnitSize}) {
+    WriteAt(file, offset, "removed");
+    ASSERT_EQ(::ftruncate(other.get(), 0), 0);
+    WriteAt(file, 0, "kept");
     EXPECT_EQ(GetAttributes(file).st_size, 4);
   }
 }

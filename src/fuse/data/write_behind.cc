@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/task_group.h"
+#include "client/call.h"
 #include "client/extent_list.h"
 #include "fuse/data/write_routing.h"
 
@@ -52,6 +53,7 @@ Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, S
                                           BufferedWriter writer, QuotaReservation& reservation) {
   const std::size_t size = data.size() + kOverheadSize;
   if (size > std::min(GetFileLimit(budget_, size), budget_.capacity())) co_return false;
+  const Revision truncate_revision = file_->known_size.truncate_revision;
   const auto end_fetch = BeginFetch();
   SF_CO_ASSIGN_OR_RETURN(const WriteVersions versions,
                          co_await FetchVersions({offset, data.size()}, session));
@@ -63,7 +65,8 @@ Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, S
       co_await batch_finished_.Wait();
     }
   }
-  Append(offset, data, session, std::move(writer), std::move(reservation), versions);
+  Append(offset, data, session, std::move(writer), std::move(reservation), versions,
+         truncate_revision);
   co_return true;
 }
 
@@ -180,6 +183,12 @@ std::uint64_t WriteBehindBuffer::GetEndOffset() const {
   return end_offset;
 }
 
+Revision WriteBehindBuffer::GetTruncateRevision() const {
+  Revision revision = INT64_MAX;
+  for (const auto& entry : batches_) revision = std::min(revision, entry.second.truncate_revision);
+  return revision;
+}
+
 bool WriteBehindBuffer::TryReserve(std::size_t size) {
   return batches_.size() < kMaxBatchCount && used_size_ + size <= GetFileLimit(budget_, size) &&
          budget_.TryReserve(size);
@@ -187,7 +196,7 @@ bool WriteBehindBuffer::TryReserve(std::size_t size) {
 
 void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId session,
                                BufferedWriter writer, QuotaReservation reservation,
-                               const WriteVersions& versions) {
+                               const WriteVersions& versions, Revision truncate_revision) {
   const auto open_batch = batches_.find(open_number_);
   if (open_batch != batches_.end() &&
       (open_batch->second.session != session ||
@@ -210,6 +219,7 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
   ByteVector& run_data = batch.runs.back().data;
   run_data.insert(run_data.end(), data.begin(), data.end());
   batch.session = session;
+  batch.truncate_revision = std::min(batch.truncate_revision, truncate_revision);
   batch.end_offset = std::max(batch.end_offset, offset + data.size());
   const std::size_t size = data.size() + kOverheadSize;
   batch.size += size;

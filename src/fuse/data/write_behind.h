@@ -61,8 +61,10 @@ class WriteBehindBuffer {
   bool is_empty() const { return batches_.empty(); }
   // Whether no unfinished write has a version, or is fetching one.
   bool is_idle() const { return is_empty() && fetch_count_ == 0; }
-  // The highest end offset of the unfinished writes, or 0.
+  // The highest end offset of the unfinished writes, or 0. A truncate may have cut them.
   std::uint64_t GetEndOffset() const;
+  // The unfinished writes are ordered after all truncates up to the result.
+  Revision GetTruncateRevision() const;
   std::uint64_t failure_count() const { return failure_count_; }
   const Status& last_failure() const { return last_failure_; }
 
@@ -75,6 +77,7 @@ class WriteBehindBuffer {
     std::vector<Run> runs;
     std::size_t size = 0;  // As charged to the budget.
     std::uint64_t end_offset = 0;
+    Revision truncate_revision = INT64_MAX;  // See GetTruncateRevision.
     SessionId session = 0;
     TimePoint start_time;
     WriteVersions versions;
@@ -108,7 +111,8 @@ class WriteBehindBuffer {
   Task<Result<std::uint64_t>> ReadServers(std::uint64_t offset, MutableByteView buffer);
   bool TryReserve(std::size_t size);
   void Append(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer,
-              QuotaReservation reservation, const WriteVersions& versions);
+              QuotaReservation reservation, const WriteVersions& versions,
+              Revision truncate_revision);
   void SubmitOpenBatch();
   // Until then, other mounts store their mapped changes one by one.
   void ReleaseVersionsIfIdle();

@@ -63,9 +63,15 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
   });
   const TimePoint start_time = link_.loop().Now();
   // Taken first, because a batch may finish after the servers have answered.
-  const std::uint64_t buffered_end = write_behind.GetEndOffset();
-  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
-                         co_await link_.engine().WatchSize(file, deadline));
+  std::uint64_t buffered_end = write_behind.GetEndOffset();
+  const Revision buffered_revision = write_behind.GetTruncateRevision();
+  SF_CO_ASSIGN_OR_RETURN(std::uint64_t size, co_await link_.engine().WatchSize(file, deadline));
+  if (buffered_end > size && file->known_size.truncate_revision > buffered_revision) {
+    // Only the servers know which of the buffered writes that truncate has cut.
+    co_await write_behind.Drain();
+    buffered_end = 0;
+    SF_CO_ASSIGN_OR_RETURN(size, co_await link_.engine().WatchSize(file, deadline));
+  }
   if (query_number > last_finished_query_) {
     if (query_number > unwatched_query_count_) kernel_size.RecordKnownSize();
     query_start_time_ = start_time;
