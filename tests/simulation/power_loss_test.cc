@@ -90,6 +90,7 @@ TEST_F(PowerLossTest, ProtectedFilesShareTheirCommits) {
   for (const RepairFlushCounter& counter : counters) {
     flush_count += counter.flush_count;
     unrelated_count += counter.unrelated_count;
+    EXPECT_LT(counter.flush_count - counter.unrelated_count, kFileCount / 16);
   }
   // A commit for each file, 16 files at a time, would exceed both limits.
   EXPECT_LT(flush_count - unrelated_count, kServerCount * 8U);
