@@ -12,6 +12,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [The flow protocol](flow-protocol.md)
 - [Size marks, truncates and what a server may forget](size-marks-and-truncate.md)
 - [The size marks of failed writes](size-mark-replication.md)
+- [Commit records instead of etcd](commit-records.md)
 - [Modification times](write-times.md)
 - [Admission and scheduling](admission-and-scheduling.md)
 - [Timeouts that fire under honest load](timeouts-under-load.md)
