@@ -99,7 +99,7 @@ TEST_P(UpgradeTest, TheEtcdDataFromBeforeTheUpgradeCanBeRestored) {
   ExpectFilesAreIntact();
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, ::testing::Values("0.1.0", "0.3.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, ::testing::Values("0.1.0", "0.3.0", "0.4.0"));
 
 }  // namespace
 }  // namespace stripeflow::test
