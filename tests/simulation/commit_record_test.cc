@@ -229,6 +229,27 @@ TEST(ReturningProcessTest, ARollbackBeforeItReopensItsDiskIsDetectedBesideAnyAbs
   }
 }
 
+// The empty disk of the file cannot register before the home has started.
+TEST(NarrowFileStartTest, ALostDiskThatSharesNoFileDoesNotMakeAStartWait) {
+  Scenario scenario({.server_count = kServerCount});
+  TrackedFile& file = scenario.CreateFile("/narrow", /*stripe_count=*/1);
+  scenario.Write(file, kUnit);
+  const std::vector<ServerId>& ids = file.handle.layout.servers;
+  ServerId unrelated_id = 0;
+  while (std::ranges::count(ids, unrelated_id) != 0) ++unrelated_id;
+  ServerNode& home = scenario.GetHome(file, 0);
+  home.CutPower();
+  scenario.RunFor(2 * scenario.config.lease_duration);
+  for (const ServerId id : {ids[1], unrelated_id}) {
+    scenario.servers().at(id)->ReplaceDrive({});
+    scenario.servers().at(id)->Start();
+  }
+  scenario.RunFor(2 * scenario.config.lease_duration);
+  home.Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  EXPECT_EQ(scenario.Read(file, kUnit, 1).size(), kUnit.size);
+}
+
 TEST(CommitRecordSpreadTest, TheRecordsOfAlignedWritesReachEveryServer) {
   Scenario scenario({.server_count = kServerCount});
   TrackedFile& file = scenario.CreateFile();

@@ -6,7 +6,9 @@
 
 #include "protocol/cluster_domains.h"
 #include "protocol/commit_messages.h"
+#include "protocol/file_list_cursor.h"
 #include "protocol/log_position_messages.h"
+#include "protocol/placement.h"
 #include "protocol/relay_messages.h"
 
 namespace stripeflow {
@@ -19,6 +21,7 @@ constexpr Duration kLateAnswerTimeout = 1s;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kRelayInterval = 1s;
+constexpr Duration kFileComparisonInterval = 5s;
 constexpr std::size_t kConcurrentQueryCount = 128;
 // A commit record is in this server's domain, in these, and in at least one more.
 constexpr std::size_t kMaxSkippedDomainCount = kCommitDomainCount - 2;
@@ -49,6 +52,7 @@ class PositionQuery {
       queries_.Spawn(QueryDirectly(peer.id));
       queries_.Spawn(QueryThroughRelays(peer.id));
     }
+    if (!asks_all_servers_) queries_.Spawn(CompareFilesWithSkippedPeers());
     TimePoint deadline = options_.accepts_data_loss ? loop_.Now() + kCallTimeout : TimePoint::max();
     const auto is_acting = [this](ServerId peer) { return registration_.view.IsActing(peer); };
     for (TimePoint log_time = loop_.Now() + kCallTimeout;
@@ -81,12 +85,53 @@ class PositionQuery {
   bool HasEnoughAnswers() const {
     if (asks_all_servers_) return false;
     if (std::ranges::includes(given_up_peers_, pending_peers_)) return true;
-    const ClusterDomains domains(registration_.view);
+    return has_answers_for_all_files_ ||
+           CanSkip(ClusterDomains(registration_.view), ListSkippedPeers());
+  }
+
+  // The list only shrinks.
+  std::vector<ServerId> ListSkippedPeers() const {
+    std::vector<ServerId> peers;
+    std::ranges::set_union(pending_peers_, lossy_peers_, std::back_inserter(peers));
+    return peers;
+  }
+
+  template <typename Domains>
+  bool CanSkip(const Domains& domains, const std::vector<ServerId>& peers) const {
     std::set<DomainId> skipped;
-    for (const ServerId peer : pending_peers_) skipped.insert(domains.GetDomain(peer));
-    for (const ServerId peer : lossy_peers_) skipped.insert(domains.GetDomain(peer));
+    for (const ServerId peer : peers) skipped.insert(domains.GetDomain(peer));
     skipped.erase(domains.GetDomain(options_.server_id));
     return skipped.size() <= kMaxSkippedDomainCount;
+  }
+
+  // A commit record stays within the server set of its file. An empty peer may wait for this start,
+  // so a second one that shares no file with both must not prolong it.
+  Task<> CompareFilesWithSkippedPeers() {
+    std::vector<ServerId> compared_peers;
+    while (!has_answers_for_all_files_) {
+      co_await SleepFor(loop_, kFileComparisonInterval);
+      std::vector<ServerId> peers = ListSkippedPeers();
+      if (peers == compared_peers) continue;
+      const Result<bool> can_skip = co_await CanSkipInAllFiles(peers);
+      if (!can_skip.ok()) continue;
+      has_answers_for_all_files_ = *can_skip;
+      compared_peers = std::move(peers);
+    }
+    answered_.NotifyAll();
+  }
+
+  Task<Result<bool>> CanSkipInAllFiles(const std::vector<ServerId>& peers) {
+    for (FileListCursor cursor({.server = options_.server_id}); cursor.has_more();) {
+      SF_CO_ASSIGN_OR_RETURN(const FilePage page,
+                             co_await meta_.Call(cursor.request(), loop_.Now() + kCallTimeout));
+      for (const ListedFile& file : page.files) {
+        std::vector<ServerId> servers = file.layout.servers;
+        std::erase_if(servers, [&](ServerId id) { return !std::ranges::binary_search(peers, id); });
+        if (!CanSkip(Placement(registration_.view, file.layout), servers)) co_return false;
+      }
+      cursor.AdvancePast(page);
+    }
+    co_return true;
   }
 
   Task<> QueryDirectly(ServerId peer) {
@@ -186,6 +231,7 @@ class PositionQuery {
   std::set<ServerId> pending_peers_;
   std::set<ServerId> lossy_peers_;  // Their answers prove nothing.
   std::set<ServerId> given_up_peers_;
+  bool has_answers_for_all_files_ = false;
   Condition answered_;
   Semaphore permits_;
   TaskScope queries_;
