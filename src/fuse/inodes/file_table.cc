@@ -14,7 +14,7 @@ std::shared_ptr<FileNode> FileTable::Find(FileId id) const {
 
 Result<std::shared_ptr<FileNode>> FileTable::Update(const FileInfo& info) {
   const bool is_cached = nodes_.contains(info.id);
-  SF_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, UpdateNode(info));
+  SF_ASSIGN_OR_RETURN(std::shared_ptr<FileNode> node, UpdateNode(info));
   // The file is new, or a size query precedes its open.
   if (!is_cached) node->file->clock->RecordLoad(client::FileClock::kServers, link_.loop().Now());
   return node;
