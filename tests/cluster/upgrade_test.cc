@@ -71,7 +71,11 @@ TEST_P(UpgradeTest, TheLockAndTheOrphanOfADeadMountAreReleased) {
   const TestLockRequest lock{.file = GetValue(cluster_.Connect().Stat("/overwritten")).id,
                              .lock = {.kind = LockKind::kFlock, .mode = LockMode::kExclusive}};
   constexpr std::size_t kNamedFileCount = 5;
+  // From this release on, an orphan outlasts the lease of its mount.
+  const bool keeps_orphan = std::string_view(GetParam()) >= "0.4.0";
   EXPECT_TRUE(WaitUntil([&] {
+    if (keeps_orphan && !IsOk(cluster_.Run({"reclaim", "--silent-mounts", "--delete"})))
+      return false;
     return !GetValue(monitor->CallMeta(lock, 1min)).conflict &&
            GetValue(monitor->CallMeta(ListFilesRequest(), 1min)).files.size() == kNamedFileCount;
   }));
