@@ -202,6 +202,21 @@ INSTANTIATE_TEST_SUITE_P(Interfaces, AsyncIoTest,
 
 using AsyncRingTest = AsyncIoTest;
 
+// The mount resumes with the server's answer and the end of the process at the same time.
+TEST_P(AsyncRingTest, AWriteGetsNoVersionAfterItsProcessWasReaped) {
+  WriteWholeFile(GetSecondPath("file"), "initial");
+  const ProcessName home = FindHome("file", 0);
+  const auto writer = StartStalledWriter(home);
+  first_mount().Pause();
+  ::kill(writer->pid(), SIGKILL);
+  std::this_thread::sleep_for(100ms);
+  cluster().Resume(home);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "initial");
+  first_mount().Resume();
+  ASSERT_EQ(writer->Wait(), 128 + SIGKILL);
+  ExpectNoLateWrite();
+}
+
 TEST_P(AsyncRingTest, CallsAtTheFileOffsetFail) {
   WriteWholeFile(GetPath("file"), "initial");
   std::string buffer(4, '\0');
