@@ -130,3 +130,17 @@ A seventh independent model-run review read the last edits. Those of 2734f76 and
 | b6f56c0, `ServerThatReceivesNoLargePacketsFailsOver` | **Weaker.** It is an expected failure since its fix was undone, and no longer checks the failover or the file. |
 | 4779984, `AnOpenFileGivesAnErrorAfterAChangeOfKeys` | It still requires `EACCES`, but the client's timeout is 1 min instead of 20 s. |
 | f2305ba, the same test | As strict, but its setup now avoids an open case: if the server's address has changed too, the call waits for its timeout. |
+
+## Commit records, witnesses and async I/O
+
+An eighth independent model-run review read the edits from 1b38361 to be17557. Most are as strict as before, or follow a deleted mechanism. These are not:
+
+| Edit | Verdict |
+|---|---|
+| `SurvivorsAnswerForTheirOwnBytesWhileTwoServersStayDown` drains the two servers, and `CreateWaitsBriefly...` stops servers cleanly | **Weaker**, as the product is: after a power loss that two domains do not survive, no server starts before a drain. The changelog says so. |
+| `RepairPeerDuringScanAfterReturn` and `Cluster::ResetPublishedPosition` skip the query of a start | They cover the catch-up, but not the real start, and need an option in the product that only tests use. |
+| `KeepLossDetectable` publishes the position in random runs beyond the redundancy | It follows the amended I11. Within the redundancy the runs are stricter. |
+| `ProtectedFilesShareTheirCommits` limits the mean of 40 servers | **Weaker** after one server reached the old limit of 8. Each server now has a limit of 10 as well. |
+| `AReaderThatWaitsForSecondsFetchesEachByteOnce` has no failover, and the test of large reads idles for 20 ms | Both were changed after failures, and test costs. In the first, a home that was paused three times rightly gave up its shard. |
+| The io_uring tests expect `EIO` for writes without `O_DIRECT` | That follows a refusal of calls that worked in 0.4.0. The changelog has the step. |
+| `AWriteGetsNoVersionAfterItsProcessWasReaped` was deleted | It is restored, and passed 6 of 6 runs. |
