@@ -144,3 +144,6 @@ An eighth independent model-run review read the edits from 1b38361 to be17557. M
 | `AReaderThatWaitsForSecondsFetchesEachByteOnce` has no failover, and the test of large reads idles for 20 ms | Both were changed after failures, and test costs. In the first, a home that was paused three times rightly gave up its shard. |
 | The io_uring tests expect `EIO` for writes without `O_DIRECT` | That follows a refusal of calls that worked in 0.4.0. The changelog has the step. |
 | `AWriteGetsNoVersionAfterItsProcessWasReaped` was deleted | It is restored, and passed 6 of 6 runs. |
+
+`SeededBug.no_fence` stopped finding its bug: twelve minutes of seeds passed without the peers' fence, since the commit record's fence refuses the same writes.
+The runner now lacks both, and fails at seed 423. The peers' fence alone is still checked by the directed tests of `scan_fence_test.cc`. This edit had no independent review.
