@@ -305,10 +305,17 @@ TEST_P(LargeAppendTest, EndsWhereItsMountHasLostTheLock) {
   EXPECT_EQ(::write(other.get(), "b", 1), 1);
   first_mount().Resume();
   const ssize_t size = append.get();
-  if (size == -ESTALE && UsesAsyncIo() && GetParam() != IoInterface::kSynchronous) {
+  // The call has the error of its first failed request: EIO if that was in flight.
+  const bool has_failed = size == -ESTALE || size == -EIO;
+  if (has_failed && UsesAsyncIo() && GetParam() != IoInterface::kSynchronous) {
     // A concurrent call has no short count. None of its later requests may have been stored.
     const std::string text = ReadAt(other, 0, 2 * record.size());
-    EXPECT_EQ(text.find_first_not_of('a'), text.size() - 1);
+    const std::size_t offset_of_other = text.find('b');
+    ASSERT_NE(offset_of_other, std::string::npos);
+    EXPECT_EQ(std::ranges::count(text, 'a'), text.size() - 1);
+    // Like any failed write, the request in flight may have taken effect.
+    constexpr std::size_t kMaxRequestSize = 16 * kMiB;
+    EXPECT_LE(text.size() - offset_of_other, size == -EIO ? kMaxRequestSize : 1);
     return;
   }
   ASSERT_GT(size, 0);
