@@ -88,8 +88,10 @@ Task<Result<std::optional<FileLock>>> MetaSession::TestLock(FileId file, FileLoc
   while (true) {
     request.lock.session = session_;
     SF_CO_ASSIGN_OR_RETURN(const TestLockReply reply, co_await client_.Call(request, deadline));
-    if (!reply.pending_probe) co_return reply.conflict;
-    request.probe = *reply.pending_probe;
+    // A lock of a session that was opened after the request may belong to the same owner.
+    const bool is_outdated = reply.conflict && session_ != request.lock.session;
+    if (!reply.pending_probe && !is_outdated) co_return reply.conflict;
+    request.probe = reply.pending_probe.value_or(request.probe);
     if (deadline != TimePoint::max()) deadline = loop_.Now() + timeout;
   }
 }

@@ -160,6 +160,19 @@ TEST_F(SessionTest, ADelayedRenewalDoesNotConfirmTheLockOfAStoppedHolder) {
   EXPECT_FALSE(test::GetValue(call.TakeResult()));
 }
 
+TEST_F(SessionTest, AnOwnerDoesNotConflictWithTheLockThatOpensItsSession) {
+  ASSERT_EQ(SetLock(holder_, {.mode = LockMode::kShared, .end = 1}), 0);
+  RunningTask<Result<std::optional<FileLock>>> call(
+      other_client_->process.loop(), other_.TestLock(kFile, kExclusive, GetDeadline()));
+  ASSERT_EQ(SetLock(other_, {.mode = LockMode::kExclusive, .start = 1}), 0);
+  ASSERT_EQ(SetLock(holder_, kUnlock), 0);
+  const auto wait_for_reply = [&]() -> Task<bool> {
+    co_return co_await call.WaitUntil(GetDeadline());
+  };
+  ASSERT_TRUE(RunTask(wait_for_reply()));
+  EXPECT_FALSE(test::GetValue(call.TakeResult()));
+}
+
 TEST_F(SessionTest, SessionOutlastsAnOutageOfTheStore) {
   const SessionId session = *RunTask(holder_.SetLock(kFile, kExclusive, GetDeadline()));
   faults_.is_unavailable = true;
