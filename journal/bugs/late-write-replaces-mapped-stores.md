@@ -26,6 +26,11 @@ It now reads each changed run from the kernel directly before its notification, 
 | [Delay the stores](../splice-of-mapped-pages.md) | A waiting store holds the page's lock, which the notification needs. |
 | The writer confirms that it was alive after the update; otherwise `msync` gives `EIO` | It would cover both cases. It needs a new message on every write path, and a lost one would fail `msync`. |
 
+**Both cases are limits of the mount,** because NFS loses such a store in a wider interval. This rests on its source; the test host's kernel has no NFS.
+`nfs_direct_wait` in `fs/nfs/direct.c` waits with `wait_for_completion_killable`, so a killed writer exits while its requests are still being sent. nfs(5) warns of the same for a `soft` timeout.
+The server has no order between two clients' writes. A late request therefore replaces another host's stores at any time, even after their `msync` has returned.
+Here it cannot do so after `msync`, and before it only in the two cases above. The third option would fail `msync` for every program that shares a dirty page with a killed writer, although almost none of them has lost a store.
+
 **Failed attempt:** Each write-back first tried to write its pages whole, ordered like an append, as those with many small changes do.
 That passed all three cases, except for the returning server in some runs on an overloaded host. It was undone after two independent model-run tests of the mount:
 
