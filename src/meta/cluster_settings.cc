@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "meta/active_format.h"
+
 namespace stripeflow::meta {
 namespace {
 
@@ -31,6 +33,7 @@ ClusterSettings CreateCluster(Operation& operation, EventLoop& loop, ClusterSett
   const std::int64_t now_ns = loop.GetUnixTimeNs();
   operation.Watch(kFormatKey, 0);
   operation.transaction().puts.push_back({kFormatKey, std::to_string(kFormatVersion)});
+  WriteInitialFormat(operation);
   operation.Write(kSettingsKey, settings);
   operation.Write(kMembershipKey, Marker());
   operation.Write(kFiles.GetKey(kRootDirectoryId), FileInfo{.id = kRootDirectoryId,
@@ -77,6 +80,9 @@ Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLo
                         "etcd holds format_version={}, but this release supports only 1 to {}",
                         version, kFormatVersion);
   }
+  auto format_check =
+      CheckFormatIsSupported(operation, GetSupportedFormatVersions(), "this metadata service");
+  SF_CO_RETURN_IF_ERROR(co_await format_check);
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<ClusterSettings>(kSettingsKey));
   const ClusterSettings requested = ApplyOptions(stored.value, options);
   if (!HaveEqualFields(requested, stored.value)) {

@@ -7,6 +7,7 @@
 
 #include "etcd/log_ordered_store.h"
 #include "etcd/rollback_record.h"
+#include "meta/active_format.h"
 #include "meta/cluster_settings.h"
 #include "meta/events/event_compactor.h"
 #include "meta/key_value/batching_store.h"
@@ -51,7 +52,8 @@ constexpr bool kNeedsConfirmedEtcd =
     kIsNoneOf<Request, GetClusterViewRequest, GetRequestEpochRequest, RegisterRequest,
               HeartbeatRequest, PublishPositionRequest, GetFileEventsRequest, RenewSessionRequest,
               AcceptRestoreRequest, ApplyStagedReplacementsRequest, ReportMembershipRequest,
-              GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest>;
+              GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest,
+              GetSupportedFormatsRequest>;
 
 // The exceptions only read, or write what their sender repeats or the servers' snapshots protect.
 template <typename Request>
@@ -107,6 +109,7 @@ class RunningService final : public MetaService {
     RouteLockCalls();
     RouteUserCalls();
     RouteMigrationCalls();
+    RouteFormatCalls();
   }
 
   Task<> Start() {
@@ -243,6 +246,15 @@ class RunningService final : public MetaService {
         });
     RouteOperation<RegisterCopyRequest>("register_copy", RegisterCopy);
     RouteOperation<CheckNotMigratedRequest>("check_not_migrated", CheckNotMigrated);
+  }
+
+  void RouteFormatCalls() {
+    Route<GetSupportedFormatsRequest>(
+        "get_supported_formats", [](GetSupportedFormatsRequest) -> Task<Result<FormatVersions>> {
+          co_return GetSupportedFormatVersions();
+        });
+    RouteOperation<GetActiveFormatRequest>("get_active_format", GetActiveFormat);
+    RouteOperation<ActivateFormatRequest>("activate_format", ActivateFormat);
   }
 
   void RouteLockCalls() {

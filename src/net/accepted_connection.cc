@@ -152,6 +152,10 @@ Status AcceptedConnection::Authenticate(const Frame& frame) {
   if (!AreMacsEqual(response.proof, proofs.client)) {
     return MakeError(EACCES, "authentication failed: the key is not this cluster's key");
   }
+  if (!challenge_.versions.Contains(response.version)) {
+    return MakeError(EPROTONOSUPPORT, "the service has wire format version {}, not {}",
+                     challenge_.versions.ToString(), response.version);
+  }
   is_authenticated_ = true;
   connection_->AllowLargeFrames();
   connection_->EnablePayloadChecksums();

@@ -167,14 +167,9 @@ class Channel::Implementation final : public Connection::Handler {
   }
 
   Status AnswerChallenge(const Frame& frame) {
-    std::uint32_t version = 0;
-    if (frame.type == Challenge::kType && Decoder(frame.body).Read(version) &&
-        version != kWireFormatVersion) {
-      return MakeError(EPROTONOSUPPORT, "the peer has wire format version {}; this build has {}",
-                       version, kWireFormatVersion);
-    }
+    SF_ASSIGN_OR_RETURN(const std::uint32_t version, NegotiateVersion(frame));
     SF_ASSIGN_OR_RETURN(const Challenge challenge, DecodeHandshakeFrame<Challenge>(frame));
-    Response response;
+    Response response{.version = version};
     for (const ServiceIdentity& guest : challenge.guests) {
       if (guest.server_id == server_id_) response.guest = guest;
     }

@@ -4,10 +4,11 @@
 #include <cstdint>
 
 #include "net/credentials.h"
+#include "net/format_versions.h"
 #include "net/frame.h"
 
 // Mutual challenge and response: Challenge from the service, Response, Welcome. Requests may follow
-// the Response at once.
+// the Response at once. These messages are the same in every format version from 8 on.
 namespace stripeflow {
 
 inline constexpr std::size_t kMaxHandshakeBodySize = 256;
@@ -17,11 +18,12 @@ using Nonce = std::array<std::byte, 16>;
 
 struct Challenge {
   static constexpr MessageType kType = 1;
-  std::uint32_t wire_format_version = kWireFormatVersion;  // First in every version.
+  // Releases before 0.5.0 have their only version in the place of `min`.
+  FormatVersions versions = GetSupportedFormatVersions();
   ServiceIdentity identity;
   Nonce nonce{};
   std::vector<ServiceIdentity> guests;  // See Service::CreateGuest.
-  SF_FIELDS(wire_format_version, identity, nonce, guests)
+  SF_FIELDS(versions, identity, nonce, guests)
 };
 
 struct Response {
@@ -29,7 +31,8 @@ struct Response {
   Nonce nonce{};
   Mac proof{};
   std::optional<ServiceIdentity> guest;  // One of the Challenge's, to talk to instead of its host.
-  SF_FIELDS(nonce, proof, guest)
+  std::uint32_t version = kWireFormatVersion;  // The latest that both sides support.
+  SF_FIELDS(nonce, proof, guest, version)
 };
 
 struct Welcome {
@@ -58,6 +61,20 @@ Result<Message> DecodeHandshakeFrame(const Frame& frame) {
                      frame.type);
   }
   return Decode<Message>(frame.body);
+}
+
+// Returns the latest version that this build and the sender of the Challenge in `frame` support.
+inline Result<std::uint32_t> NegotiateVersion(const Frame& frame) {
+  constexpr std::uint32_t kFirstNegotiatedVersion = 8;
+  FormatVersions peer;
+  if (frame.type != Challenge::kType || !Decoder(frame.body).Read(peer))
+    return DecodeHandshakeFrame<Challenge>(frame).status();
+  if (peer.min < kFirstNegotiatedVersion) peer.max = peer.min;
+  const FormatVersions own = GetSupportedFormatVersions();
+  const std::uint32_t version = std::min(own.max, peer.max);
+  if (own.Contains(version) && peer.Contains(version)) return version;
+  return MakeError(EPROTONOSUPPORT, "the peer has wire format version {}; this build has {}",
+                   peer.ToString(), own.ToString());
 }
 
 }  // namespace stripeflow

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "net/format_versions.h"
 #include "net/frame.h"
 #include "protocol/file_state.h"
 #include "protocol/layout.h"
@@ -272,10 +273,12 @@ struct RegisterRequest {
   // applies to the servers that have registered the earlier name since the same boot.
   std::string domain_boot_id;
   EtcdWitness witness;
+  // EPROTONOSUPPORT unless they contain the cluster's active format version.
+  FormatVersions supported_formats = GetSupportedFormatVersions();
   RequestId request_id;
   SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, disk_incarnation, position,
             has_lost_records, accepts_data_loss, expected_incarnation, acting_owner, is_returning,
-            failure_domain, domain_boot_id, witness, request_id)
+            failure_domain, domain_boot_id, witness, supported_formats, request_id)
 };
 
 // A deletion or a truncate, as the update that each server of the file's server set merges.

@@ -5,6 +5,7 @@
 #include "server/membership/acting_store.h"
 #include "server/membership/position_publisher.h"
 
+#include "protocol/format_messages.h"
 #include "store/log/commit_record.h"
 
 namespace stripeflow {
@@ -107,6 +108,10 @@ void DataPath::RegisterSharedHandlers(Service& service) {
                        [this](const SessionPtr& session, const Frame& /*frame*/) {
                          writes_.scheduler().RecordProbeAnswer(*session);
                          reads_.scheduler().RecordProbeAnswer(*session);
+                       });
+  service.HandleFrames(GetSupportedFormatsRequest::kType,
+                       [](const SessionPtr& session, const Frame& frame) {
+                         session->SendReply(frame.stream_id, GetSupportedFormatVersions());
                        });
   service.HandleFrames(PingRequest::kType, [this](const SessionPtr& session, const Frame& frame) {
     session->SendReply(frame.stream_id, PingReply{writes_.scheduler().GetLoadReport(),

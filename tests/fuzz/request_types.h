@@ -6,6 +6,8 @@
 #include "protocol/commit_messages.h"
 #include "protocol/confirmation_messages.h"
 #include "protocol/data_messages.h"
+#include "protocol/fence_messages.h"
+#include "protocol/format_messages.h"
 #include "protocol/log_position_messages.h"
 #include "protocol/mark_messages.h"
 #include "protocol/meta_append_messages.h"
@@ -22,6 +24,7 @@
 #include "protocol/pin_messages.h"
 #include "protocol/purge_messages.h"
 #include "protocol/query_messages.h"
+#include "protocol/rebuild_messages.h"
 #include "protocol/relay_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/size_batch_messages.h"
@@ -45,7 +48,8 @@ using ServerRequests = std::tuple<
     ObsoleteRequest, ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, LastVersionRequest,
     MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
     AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest,
-    ReleaseBufferedVersionRequest>;
+    ReleaseBufferedVersionRequest, FenceChangesRequest, StartRebuildRequest, SaveSnapshotRequest,
+    GetSupportedFormatsRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =
@@ -64,7 +68,8 @@ using MetaRequests =
                ApplyStagedReplacementsRequest, StageReplacementRequest, ReportUnreachableRequest,
                PublishPositionRequest, ExchangeEtcdPositionRequest, UpdateWitnessesRequest,
                AllowUnlistedCopiesRequest, GetRequestEpochRequest, TruncateStateRequest,
-               AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest>;
+               AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest,
+               GetSupportedFormatsRequest, GetActiveFormatRequest, ActivateFormatRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

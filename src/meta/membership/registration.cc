@@ -1,5 +1,6 @@
 #include "meta/membership/registration.h"
 
+#include "meta/active_format.h"
 #include "meta/membership/failure_domains.h"
 #include "meta/membership/log_positions.h"
 #include "meta/membership/shard_moves.h"
@@ -147,6 +148,9 @@ Task<Status> CheckLossIsCovered(Operation& operation, ViewCache& views, ServerId
 Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& views,
                                            const RegisterRequest& request) {
   SF_CO_RETURN_IF_ERROR(ValidateRequest(request, views.settings()));
+  auto format_check = CheckFormatIsSupported(operation, request.supported_formats,
+                                             fmt::format("server={}", request.server));
+  SF_CO_RETURN_IF_ERROR(co_await format_check);
   const Redundancy redundancy = views.settings().redundancy;
   const std::string lease_key = kServerLeases.GetKey(request.server);
   SF_CO_ASSIGN_OR_RETURN(auto stored,

@@ -1,0 +1,10 @@
+#include "net/format_versions.h"
+
+#include "net/frame.h"
+
+namespace stripeflow {
+
+// Tests link a second executable with another definition, so this file must define nothing else.
+FormatVersions GetSupportedFormatVersions() { return {kWireFormatVersion, kWireFormatVersion}; }
+
+}  // namespace stripeflow
