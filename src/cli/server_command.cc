@@ -9,7 +9,7 @@
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
 #include "net/threaded_tcp_network.h"
-#include "protocol/placement.h"
+#include "protocol/lost_domains.h"
 #include "protocol/process_identity.h"
 #include "protocol/shard_map.h"
 #include "server/membership/etcd_position_keeper.h"
@@ -131,14 +131,14 @@ class ServerCommand : public Command {
     co_return co_await WaitForView(meta, server_options_.server_id);
   }
 
-  // Giving up this disk's records while another disk is being rebuilt would be a double loss.
+  // Giving up this disk's records while other disks are being rebuilt may exceed the parity.
   std::optional<LossPermit> GetLossPermit(const ClusterView& view) const {
     const ServerId id = server_options_.server_id;
-    const bool is_covered = view.settings.redundancy == Redundancy::kParity &&
-                            std::ranges::none_of(view.servers, [&](const ServerInfo& server) {
-                              return !IsLossCoveredInAllFiles(view, server.id, id) &&
-                                     (server.is_degraded || server.HasAbsentDisk());
-                            });
+    const auto is_lost = [](const ServerInfo& server) {
+      return server.is_degraded || server.HasAbsentDisk();
+    };
+    const bool is_covered = view.settings.redundancy != Redundancy::kNone &&
+                            IsLossCoveredInAllFiles(view, ListLostServers(view, id, is_lost));
     if (!is_covered && !server_options_.accepts_data_loss) return std::nullopt;
     return LossPermit{view.settings.cluster_id, id};
   }

@@ -8,6 +8,7 @@
 
 #include "cluster/cluster_monitor.h"
 #include "cluster/daemon.h"
+#include "protocol/lost_domains.h"
 #include "protocol/meta_witness_messages.h"
 #include "tools/file_tree.h"
 
@@ -101,16 +102,15 @@ class Launcher {
 
   // The servers would wait for each other until the timeout.
   Status CheckDisksArePresent() const {
-    std::optional<ServerId> first_server;
+    std::vector<ServerId> lost_servers;
     std::string first_path;
     for (const ProcessName name : directory_.ListProcesses(Role::kServer)) {
       const ServerInfo* server = view_.FindServer(name.index);
       SF_ASSIGN_OR_RETURN(const std::string path, directory_.GetDataDirectory(name));
       if (server == nullptr || server->shard.is_rebuilt || !IsMissingOrEmpty(path)) continue;
-      if (!first_server) {
-        first_server = name.index;
-        first_path = path;
-      } else if (!view_.ShareFailureDomain(*first_server, name.index)) {
+      if (lost_servers.empty()) first_path = path;
+      lost_servers.push_back(name.index);
+      if (CountLostDomains(view_, lost_servers) > GetLossBudget(view_)) {
         return MakeError(ENOMEDIUM,
                          "the data directories {} and {} are missing or empty; mount the disks, "
                          "or give their data up with --accept-data-loss",

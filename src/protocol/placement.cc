@@ -1,5 +1,7 @@
 #include "protocol/placement.h"
 
+#include "protocol/lost_domains.h"
+
 #include <algorithm>
 
 namespace stripeflow {
@@ -104,25 +106,11 @@ bool IsWithinOneDomain(const ClusterView& view, const Layout& layout) {
 }
 
 bool IsLossCovered(const ClusterView& view, const Layout& layout, ServerId first, ServerId second) {
-  return first == second ||
-         (view.ShareFailureDomain(first, second) && !IsWithinOneDomain(view, layout));
-}
-
-bool IsLossCovered(const ClusterView& view, const Layout& layout,
-                   std::span<const ServerId> servers) {
-  return std::ranges::all_of(servers, [&](ServerId server) {
-    return IsLossCovered(view, layout, server, servers.front());
-  });
+  return IsLossCovered(view, layout, std::array{first, second});
 }
 
 bool IsLossCoveredInAllFiles(const ClusterView& view, ServerId first, ServerId second) {
-  if (first == second) return true;
-  const auto has_single_domain_file = [&](ServerId id) {
-    const ServerInfo* server = view.FindServer(id);
-    return server != nullptr && server->has_single_domain_file;
-  };
-  return view.ShareFailureDomain(first, second) &&
-         !(has_single_domain_file(first) && has_single_domain_file(second));
+  return IsLossCoveredInAllFiles(view, std::array{first, second});
 }
 
 std::vector<ServerId> InterleaveDomains(const ClusterView& view, std::vector<ServerId> servers) {

@@ -70,11 +70,8 @@ class GroupPacker {
 
 // Whether all servers of `layout`, apart from retired ones, are in one domain.
 bool IsWithinOneDomain(const ClusterView& view, const Layout& layout);
-// Whether the parity of a file with `layout` covers the loss of both disks at once.
+// As in lost_domains.h, for two servers.
 bool IsLossCovered(const ClusterView& view, const Layout& layout, ServerId first, ServerId second);
-// The same for all of `servers`.
-bool IsLossCovered(const ClusterView& view, const Layout& layout,
-                   std::span<const ServerId> servers);
 bool IsLossCoveredInAllFiles(const ClusterView& view, ServerId first, ServerId second);
 
 // Orders `servers` so that each domain is spread evenly, and neighbors differ in their domains.

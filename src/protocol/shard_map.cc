@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/mix_bits.h"
+#include "protocol/lost_domains.h"
 
 namespace stripeflow {
 namespace {
@@ -24,14 +25,13 @@ bool LacksDisk(const ServerInfo& server) {
 
 bool CanFailOver(const ClusterView& view, ServerId shard) {
   if (!view.has_failover) return false;
-  bool has_survivor = false;
-  for (const ServerInfo& server : view.servers) {
-    if (server.id == shard && server.is_awaited) return false;
-    if (server.id == shard) continue;
-    if (LacksDisk(server) && !view.ShareFailureDomain(server.id, shard)) return false;
-    has_survivor |= CanHostActingOwner(server);
-  }
-  return has_survivor;
+  const ServerInfo* self = view.FindServer(shard);
+  if (self != nullptr && self->is_awaited) return false;
+  const auto is_survivor = [shard](const ServerInfo& server) {
+    return server.id != shard && CanHostActingOwner(server);
+  };
+  return CountLostDomains(view, ListLostServers(view, shard, LacksDisk)) <= GetLossBudget(view) &&
+         std::ranges::any_of(view.servers, is_survivor);
 }
 
 bool CanWriteWithout(const ClusterView& view, ServerId shard) {
@@ -41,7 +41,7 @@ bool CanWriteWithout(const ClusterView& view, ServerId shard) {
     if (server.id == shard || !server.HasLiveDisk()) continue;
     domains.insert(has_one_domain ? server.id : server.GetDomain());
   }
-  return domains.size() >= 2;
+  return domains.size() > GetLossBudget(view);
 }
 
 bool IsOtherServerRepairing(const ClusterView& view, ServerId shard) {
@@ -93,7 +93,7 @@ Status CheckTwoServersRemain(const ClusterView& view, FileId file, const Layout&
     // An unknown server may be newer than `view`.
     const ServerInfo* server = view.FindServer(id);
     if (server == nullptr || !server->shard.is_retired) ++remaining_count;
-    if (remaining_count == 2) return {};
+    if (remaining_count > GetLossBudget(view)) return {};
   }
   return MakeError(ESTALE, "file={} was deleted or copied before its servers were drained", file);
 }

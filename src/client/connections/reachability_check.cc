@@ -1,6 +1,7 @@
 #include "client/connections/reachability_check.h"
 
 #include "client/connections/server_pool.h"
+#include "protocol/lost_domains.h"
 
 namespace stripeflow::client {
 namespace {
@@ -35,12 +36,11 @@ void ReachabilityCheck::Update(const ClusterView& view) {
   for (const ServerInfo* server : silent_servers) pool_.GetLink(server->id).StartProbe();
   if (now - start_time_ < lease_duration * 2 / 5) return;
   const std::size_t probed_count = std::exchange(reply_counts_, {}).size();
-  const auto is_elsewhere = [&](const ServerInfo* server) {
-    return !view.ShareFailureDomain(GetHostServer(*server), GetHostServer(*silent_servers.front()));
-  };
-  if (silent_servers.size() == probed_count || std::ranges::any_of(silent_servers, is_elsewhere)) {
+  std::vector<ServerId> hosts;
+  hosts.reserve(silent_servers.size());
+  for (const ServerInfo* server : silent_servers) hosts.push_back(GetHostServer(*server));
+  if (silent_servers.size() == probed_count || CountLostDomains(view, hosts) > GetLossBudget(view))
     return;
-  }
   // A server that gives up its shard also stops its acting owners.
   for (const ServerInfo* server : silent_servers) {
     if (!server->IsActing()) reports_.Spawn(Report({server->id, server->incarnation}));

@@ -1,6 +1,6 @@
 #include "redundancy/catch_up/catch_up.h"
 
-#include "protocol/placement.h"
+#include "protocol/lost_domains.h"
 #include "protocol/shard_map.h"
 #include "redundancy/catch_up/scan_service.h"
 #include "redundancy/extents.h"
@@ -49,15 +49,14 @@ std::vector<Record> SplitIntoRecords(FileId file, FileState state) {
 }
 
 // Returns the servers that should fail over if `self` cannot reach `peers`: those, if they are one
-// domain and `self` has lost no disk, and otherwise `self`. If other servers catch up too, it is
-// unknown which side is cut off.
+// domain and parity covers that beside a loss of `self`, and otherwise `self`. If other servers
+// catch up too, it is unknown which side is cut off.
 std::vector<ServerId> ChooseUnreachableSide(const ClusterView& view, ServerId self,
                                             std::vector<ServerId> peers) {
-  const auto can_be_left_out = [&](ServerId peer) {
-    return view.ShareFailureDomain(peer, peers.front()) &&
-           (view.ShareFailureDomain(peer, self) || !LacksDisk(*view.FindServer(self)));
-  };
-  if (!std::ranges::all_of(peers, can_be_left_out)) {
+  std::vector<ServerId> lost_servers = peers;
+  if (LacksDisk(*view.FindServer(self))) lost_servers.push_back(self);
+  if (CountLostDomains(view, peers) > 1 ||
+      CountLostDomains(view, lost_servers) > GetLossBudget(view)) {
     const auto is_repairing_elsewhere = [&](const ServerInfo& server) {
       return server.needs_repair && server.HasLiveDisk() &&
              !view.ShareFailureDomain(server.id, self);
@@ -383,24 +382,31 @@ Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
     return false;
   }
   if (!HasAbsentDisk(peer)) return false;
-  const auto is_elsewhere = [&](ServerId server) {
-    return !IsLossCoveredInAllFiles(view, server, peer);
-  };
-  if ((context_.GetRecordLoss() && is_elsewhere(context_.server_id())) ||
-      (has_returned_ &&
-       std::ranges::any_of(lossy_peers_, is_elsewhere, &LossMap::value_type::first))) {
-    return MakeError(kRetryError, "the disk of server={} is absent", peer);
-  }
-  // What was written during a failover is described in two domains, so only one may be skipped.
-  if (has_returned_ && std::ranges::any_of(absent_peers_, is_elsewhere)) {
-    if (std::ranges::any_of(absent_peers_, std::bind_front(&CatchUp::HasAbsentDisk, this))) {
-      return MakeError(kRetryError, "the disks of server={} and server={} are absent", peer,
-                       *absent_peers_.begin());
+  // A fragment is described in one more domain than parity covers, none of them twice.
+  const bool has_loss = context_.GetRecordLoss().has_value();
+  const bool is_in_own_domain =
+      CountLostDomainsInAnyFile(view, std::array{peer, context_.server_id()}) == 1;
+  if (has_returned_ || (has_loss && !is_in_own_domain)) {
+    std::vector<ServerId> servers = ListLossyServers(peer);
+    std::ranges::copy_if(absent_peers_, std::back_inserter(servers),
+                         std::bind_front(&CatchUp::HasAbsentDisk, this));
+    if (!IsLossCoveredInAllFiles(view, servers)) {
+      return MakeError(kRetryError,
+                       "the disk of server={} is absent, and servers=[{}] lack records", peer,
+                       fmt::join(servers, ","));
     }
-    RescanAbsentPeers();
+    servers.insert(servers.end(), absent_peers_.begin(), absent_peers_.end());
+    if (!IsLossCoveredInAllFiles(view, servers)) RescanAbsentPeers();
   }
   absent_peers_.insert(peer);
   return false;
+}
+
+std::vector<ServerId> CatchUp::ListLossyServers(ServerId peer) const {
+  std::vector<ServerId> servers = {peer};
+  if (context_.GetRecordLoss()) servers.push_back(context_.server_id());
+  for (const auto& [lossy_peer, loss] : lossy_peers_) servers.push_back(lossy_peer);
+  return servers;
 }
 
 bool CatchUp::HasAbsentDisk(ServerId peer) const {
@@ -418,14 +424,18 @@ void CatchUp::RescanPeers(const std::set<ServerId>& peers) {
   }
 }
 
-// Two losses exceed the parity only if their repairs overlap. A repair ends after a pass over each
+// Losses exceed the parity only if their repairs overlap. A repair ends after a pass over each
 // of the peer's files, and a pass waits until this server has caught up on the file. A repaired
 // peer therefore shares no file with this server that still depends on a scan.
 Task<Status> CatchUp::RemoveRepairedPeers(ServerId peer, Duration timeout) {
-  if (!has_returned_) co_return Status();
+  if (!NeedsAllDescriptors()) co_return Status();
   const LossMap earlier_losses = lossy_peers_;
   for (const auto& [earlier_peer, loss] : earlier_losses) {
-    if (IsLossCoveredInAllFiles(context_.peers.view(), earlier_peer, peer)) continue;
+    const ClusterView& view = context_.peers.view();
+    if (CountLostDomainsInAnyFile(view, std::array{earlier_peer, peer}) == 1) continue;
+    std::vector<ServerId> servers = ListLossyServers(peer);
+    servers.insert(servers.end(), absent_peers_.begin(), absent_peers_.end());
+    if (IsLossCoveredInAllFiles(view, servers)) break;
     SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await QueryLostRecords(earlier_peer, timeout));
     if (!is_lossy) lossy_peers_.erase(earlier_peer);
   }
@@ -453,7 +463,7 @@ Task<Result<bool>> CatchUp::QueryLostRecords(ServerId peer, Duration timeout) {
 
 Task<Status> CatchUp::AddLossyPeer(ServerId peer, const RecordLoss& loss, Duration timeout) {
   SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await RecheckLossyPeers(peer, timeout));
-  if (is_lossy && lossy_peers_.insert_or_assign(peer, loss).second && has_returned_) {
+  if (is_lossy && lossy_peers_.insert_or_assign(peer, loss).second && NeedsAllDescriptors()) {
     RescanAbsentPeers();
   }
   co_return Status();

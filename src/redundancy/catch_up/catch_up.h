@@ -67,9 +67,14 @@ class CatchUp {
   Result<bool> CheckScanNeeded(ServerId peer);
   // Like ServerInfo::HasAbsentDisk, but also without failover after a restore.
   bool HasAbsentDisk(ServerId peer) const;
+  // Whether the peers may describe fragments of this shard that the disk lacks.
+  bool NeedsAllDescriptors() const { return has_returned_ || context_.GetRecordLoss(); }
+  // Returns `peer` and the servers that are known to have lost records, which may include this one.
+  std::vector<ServerId> ListLossyServers(ServerId peer) const;
   void RescanPeers(const std::set<ServerId>& peers);
   void RescanAbsentPeers() { RescanPeers(std::exchange(absent_peers_, {})); }
-  // Removes those from `lossy_peers_` that are repaired, and outside the domain of `peer`.
+  // Removes those from `lossy_peers_` that are repaired, while a loss of `peer` would exceed the
+  // parity.
   Task<Status> RemoveRepairedPeers(ServerId peer, Duration timeout);
   // Returns whether to add `peer` to `lossy_peers_`. Its scan has reported lost records.
   Task<Result<bool>> RecheckLossyPeers(ServerId peer, Duration timeout);

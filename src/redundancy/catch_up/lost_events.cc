@@ -1,6 +1,6 @@
 #include "redundancy/catch_up/lost_events.h"
 
-#include "protocol/placement.h"
+#include "protocol/lost_domains.h"
 #include "protocol/shard_messages.h"
 #include "redundancy/file_cursor.h"
 #include "redundancy/store_access.h"

@@ -1,7 +1,7 @@
 #include "redundancy/failover/shard_lister.h"
 
 #include "base/task_group.h"
-#include "protocol/placement.h"
+#include "protocol/lost_domains.h"
 #include "redundancy/repair/damage_marker.h"
 
 namespace stripeflow {

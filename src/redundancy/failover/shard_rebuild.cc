@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/lost_domains.h"
 #include "protocol/placement.h"
 #include "protocol/rebuild_reserve.h"
 #include "protocol/shard_messages.h"
@@ -64,10 +65,11 @@ Task<> ShardRebuild::Run() {
     co_await RebuildFile(file, start_time);
     --context_.statistics.remaining_file_count;
   };
-  // A file with one remaining domain waits without a limit, so it must not precede the others.
+  // A file with too few remaining domains waits without a limit, so it must not precede the others.
   std::vector<ListedFile> deferred_files;
   const auto rebuild_or_defer_file = [&](const ListedFile& file) -> Task<> {
-    if (CountDomainsWithDisk(context_.peers.view(), file.layout) >= 2) {
+    const ClusterView& view = context_.peers.view();
+    if (CountDomainsWithDisk(view, file.layout) > GetLossBudget(view)) {
       co_await rebuild_file(file);
     } else {
       deferred_files.push_back(file);
@@ -121,9 +123,9 @@ Task<Status> ShardRebuild::CheckFreeSpace() {
     co_return Status();
   };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(view.servers.size(), kConcurrentCallCount, add_server));
-  if (spaces.size() < 2) {
-    co_return MakeError(ENOSPC, "data and parity need 2 servers, but survivor_count={}",
-                        spaces.size());
+  if (spaces.size() <= GetLossBudget(view)) {
+    co_return MakeError(ENOSPC, "data and parity need {} servers, but survivor_count={}",
+                        GetLossBudget(view) + 1, spaces.size());
   }
   const SpaceStatus total = SumSpace(spaces);
   // An earlier acting owner may have done a part.
@@ -234,8 +236,10 @@ Task<Status> ShardRebuild::CopyMarks(const ListedFile& file) {
   };
   SF_CO_RETURN_IF_ERROR(
       co_await TryForEach(file.layout.servers.size(), kConcurrentCallCount, send_state));
-  const Placement placement(context_.peers.view(), file.layout);
-  co_return placement.CountDomains(holders) >= 2 ? Status() : full_disk_error;
+  const ClusterView& view = context_.peers.view();
+  co_return Placement(view, file.layout).CountDomains(holders) > GetLossBudget(view)
+      ? Status()
+      : full_disk_error;
 }
 
 }  // namespace stripeflow

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/placement.h"
+#include "protocol/lost_domains.h"
 #include "redundancy/catch_up/scan_service.h"
 #include "redundancy/file_cursor.h"
 #include "redundancy/store_access.h"
@@ -25,9 +25,7 @@ bool MayExceedParity(const RedundancyContext& context, std::vector<ServerId> los
   if (context.settings.redundancy == Redundancy::kNone) return has_loss;
   if (!has_loss && !context.is_scanning_after_return) return false;
   if (has_loss) lossy_servers.push_back(context.server_id());
-  return !std::ranges::all_of(lossy_servers, [&](ServerId server) {
-    return IsLossCoveredInAllFiles(context.peers.view(), server, lossy_servers.back());
-  });
+  return !IsLossCoveredInAllFiles(context.peers.view(), lossy_servers);
 }
 
 // True while only the peers describe what was written or rebuilt under an acting owner.
@@ -86,13 +84,13 @@ Task<Result<bool>> DamageMarker::MarkFileIfDamaged(const ListedFile& file,
     return !IsInServerSet(file.layout, entry.first) || !entry.second.AffectsFile(file.id);
   });
   std::vector<ServerId> peers = ListServers(losses);
-  const auto is_covered = [&](ServerId peer) {
-    return IsLossCovered(context_.peers.view(), file.layout, peer, self);
-  };
+  std::vector<ServerId> lossy_servers = peers;
+  lossy_servers.push_back(self);
   Version version = 0;
   const std::optional<RecordLoss> own_loss = context_.GetRecordLoss();
   if (own_loss && own_loss->AffectsFile(file.id) &&
-      (file.layout.redundancy == Redundancy::kNone || !std::ranges::all_of(peers, is_covered))) {
+      (file.layout.redundancy == Redundancy::kNone ||
+       !IsLossCovered(context_.peers.view(), file.layout, lossy_servers))) {
     version = own_loss->version;
   }
   if (IsReturningFromFailover(context_) && peers.size() > 1) {

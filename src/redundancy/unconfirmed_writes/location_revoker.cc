@@ -1,7 +1,7 @@
 #include "redundancy/unconfirmed_writes/location_revoker.h"
 
 #include "base/scope_exit.h"
-#include "protocol/placement.h"
+#include "protocol/lost_domains.h"
 #include "redundancy/reconciler/fragment_window.h"
 #include "redundancy/reconciler/window_plan.h"
 #include "redundancy/store_access.h"
@@ -11,9 +11,9 @@ namespace stripeflow {
 
 bool MayHoldGroup(const ClusterView& view, const Layout& layout, ServerId server,
                   const FragmentEntry& entry) {
-  return !IsLossCovered(view, layout, server, entry.fragment.home) &&
+  return !ShareFailureDomain(view, layout, server, entry.fragment.home) &&
          (entry.state != FragmentState::kRemote ||
-          !IsLossCovered(view, layout, server, entry.delegate));
+          !ShareFailureDomain(view, layout, server, entry.delegate));
 }
 
 LocationRevoker::LocationRevoker(RedundancyContext& context, DamageMarker& marker)
