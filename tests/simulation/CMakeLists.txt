@@ -18,6 +18,10 @@ function(stripeflow_add_simulation_runner name)
 endfunction()
 
 stripeflow_add_simulation_runner(simulate)
+add_executable(measure_scale scale/measure_scale.cc)
+set_target_properties(measure_scale PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                               ${PROJECT_BINARY_DIR}/tests/bin)
+target_link_libraries(measure_scale PRIVATE sf_simulation CLI11::CLI11)
 stripeflow_add_test(simulation sf_simulation)
 
 # Fewer than about 1,000 seeds may miss the rarest paths.

@@ -220,6 +220,7 @@ void Endpoint::Receive(Segment segment) {
     return Notify(false, true);
   }
   host_.received_size += segment.bytes.size();
+  ++host_.received_segment_count;
   received_size_ += segment.bytes.size();
   received_segments_.push_back(std::move(segment.bytes));
   Notify(true, false);

@@ -64,6 +64,9 @@ class Fabric {
   void SetPowered(const std::string& host, bool is_powered);
 
   std::uint64_t GetReceivedSize(const std::string& host) { return hosts_[host].received_size; }
+  std::uint64_t GetReceivedSegmentCount(const std::string& host) {
+    return hosts_[host].received_segment_count;
+  }
 
  private:
   friend class Endpoint;
@@ -80,6 +83,7 @@ class Fabric {
     TimePoint send_idle_time;
     TimePoint receive_idle_time;
     std::uint64_t received_size = 0;
+    std::uint64_t received_segment_count = 0;
     std::uint32_t last_port = 30000;
   };
   using Acceptor = Function<void(std::shared_ptr<Endpoint>)>;

@@ -5,6 +5,17 @@
 #include "base/async.h"
 
 namespace stripeflow::simulation {
+namespace {
+
+std::uint64_t GetReadSize(const TransactionResult& result) {
+  std::uint64_t size = 0;
+  for (const RangeResult& range : result.ranges) {
+    for (const KeyValue& entry : range.entries) size += entry.key.size() + entry.value.size();
+  }
+  return size;
+}
+
+}  // namespace
 
 void MetaNode::CreateProgram() {
   const ClusterConfig& config = environment().config;
@@ -49,6 +60,7 @@ Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
   simulator::Simulator& simulator = environment().simulator;
   simulator::Random& random = simulator.random();
   EventLoop& loop = process().loop();
+  ++transaction_count_;
   for (const KeyRange& range : transaction.reads) {
     if (range.key.starts_with(meta::kFiles.prefix)) ++file_read_count_;
   }
@@ -81,6 +93,7 @@ Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
                     random.GenerateSkewed(etcd_options_.min_latency, etcd_options_.max_latency));
   if (fails) co_return MakeError(kMetaUnavailableError, "simulated etcd timeout");
   co_await SleepFor(loop, request_delay);
+  if ((*result)->ok()) read_size_ += GetReadSize(***result);
   co_return std::move(**result);
 }
 

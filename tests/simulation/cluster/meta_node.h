@@ -39,6 +39,9 @@ class MetaNode final : public Node, private KeyValueDatabase {
   }
   // The number of file entries that it has read from etcd.
   std::uint64_t file_read_count() const { return file_read_count_; }
+  std::uint64_t transaction_count() const { return transaction_count_; }
+  // Of the keys and values that etcd has returned.
+  std::uint64_t read_size() const { return read_size_; }
 
  private:
   void CreateProgram() override;
@@ -53,6 +56,8 @@ class MetaNode final : public Node, private KeyValueDatabase {
   // While there are stale reads, the state at the first of them.
   std::optional<MemoryDatabase> stale_database_;
   std::uint64_t file_read_count_ = 0;
+  std::uint64_t transaction_count_ = 0;
+  std::uint64_t read_size_ = 0;
   std::unique_ptr<MetaService> service_;
   TaskScope scope_;
 };
