@@ -33,9 +33,8 @@ class MetaCommand : public Command {
         .Require();
     options.AddPath("key-file", key_file_, "File with the cluster key").Require();
     monitoring_.Define(options);
-    options.AddChoice("redundancy", settings_.redundancy,
-                      {{"parity", Redundancy::kParity}, {"none", Redundancy::kNone}},
-                      "Protection against the loss of a disk");
+    options.AddChoice("redundancy", parity_count_, {{"parity", 1}, {"parity2", 2}, {"none", 0}},
+                      "Protection against the loss of one failure domain, two, or none");
     options.AddSize("chunk-size", settings_.chunk_size, "Largest fragment of a write");
     options.AddDuration("version-lifetime", version_lifetime_,
                         "Longest time that one slice of a write may take");
@@ -84,7 +83,10 @@ class MetaCommand : public Command {
                               .expects_position_keepers = true};
     SF_RETURN_IF_ERROR(ValidateAddress(listen_address_).WithContext("--listen"));
     SF_ASSIGN_OR_RETURN(result.cluster_key, ReadKeyFile(key_file_));
-    if (options.IsAssigned("redundancy")) result.redundancy = settings_.redundancy;
+    if (options.IsAssigned("redundancy")) {
+      result.redundancy = parity_count_ == 0 ? Redundancy::kNone : Redundancy::kParity;
+      if (parity_count_ != 0) result.parity_count = parity_count_;
+    }
     if (options.IsAssigned("chunk-size")) result.chunk_size = settings_.chunk_size;
     SF_RETURN_IF_ERROR(AssignMilliseconds(options, "version-lifetime", version_lifetime_,
                                           result.version_lifetime_ms));
@@ -101,6 +103,7 @@ class MetaCommand : public Command {
   std::string key_file_;
   MonitoringOptions monitoring_;
   ClusterSettings settings_;
+  std::uint8_t parity_count_ = settings_.parity_count;
   Duration version_lifetime_ = settings_.GetVersionLifetime();
   Duration lease_duration_ = settings_.GetLeaseDuration();
   bool has_failover_ = true;

@@ -73,9 +73,10 @@ void ProcessSettings::DefineOptions(OptionSet& options) {
   const auto add_duration = [&](const char* name, const char* help) {
     AddSetting(options, meta, name, "DURATION", help, ParseDuration, FormatExactDuration);
   };
-  AddSetting(options, meta, "redundancy", "parity|none",
-             "Whether data survives the loss of a disk (default: parity, or none with one server)",
-             MakeChoiceParser({"parity", "none"}), std::identity());
+  AddSetting(options, meta, "redundancy", "parity|parity2|none",
+             "Whether data survives the loss of one failure domain, two, or none (default: "
+             "parity, or none with one server)",
+             MakeChoiceParser({"parity", "parity2", "none"}), std::identity());
   add_size(meta, "chunk-size", "Largest unit of a flow; see \"meta --help\"");
   add_duration("lease-duration", "Lease of servers and lock holders; see \"meta --help\"");
   add_duration("version-lifetime", "Longest time that a write may take; see \"meta --help\"");
@@ -115,8 +116,9 @@ Status ProcessSettings::Resolve(std::size_t server_count) {
   SF_RETURN_IF_ERROR(ValidateClusterSettings(meta));
   SF_RETURN_IF_ERROR(ValidateServerValues(meta.contains("chunk_size") ? meta["chunk_size"] : ""));
   const auto entry = meta.try_emplace("redundancy", server_count > 1 ? "parity" : "none").first;
-  if (server_count > 1 || entry->second == "none") return {};
-  return MakeError(EINVAL, "--redundancy parity needs at least 2 servers");
+  const std::size_t min_count = entry->second == "parity2" ? 3 : 2;
+  if (server_count >= min_count || entry->second == "none") return {};
+  return MakeError(EINVAL, "--redundancy {} needs at least {} servers", entry->second, min_count);
 }
 
 std::string GetDefaultSetting(const std::string& key) {

@@ -15,6 +15,7 @@ Status ValidateDuration(std::string_view name, Duration value, Duration minimum,
 
 ClusterSettings ApplyOptions(ClusterSettings settings, const MetaServiceOptions& options) {
   settings.redundancy = options.redundancy.value_or(settings.redundancy);
+  if (options.redundancy) settings.parity_count = options.parity_count;
   settings.chunk_size = options.chunk_size.value_or(settings.chunk_size);
   settings.version_lifetime_ms = options.version_lifetime_ms.value_or(settings.version_lifetime_ms);
   settings.lease_duration_ms = options.lease_duration_ms.value_or(settings.lease_duration_ms);
@@ -23,8 +24,8 @@ ClusterSettings ApplyOptions(ClusterSettings settings, const MetaServiceOptions&
 
 std::string FormatSettings(const ClusterSettings& settings) {
   return fmt::format("redundancy={} chunk_size={} version_lifetime={}ms lease_duration={}ms",
-                     settings.redundancy == Redundancy::kParity ? "parity" : "none",
-                     settings.chunk_size, settings.version_lifetime_ms, settings.lease_duration_ms);
+                     settings.GetRedundancyName(), settings.chunk_size,
+                     settings.version_lifetime_ms, settings.lease_duration_ms);
 }
 
 ClusterSettings CreateCluster(Operation& operation, EventLoop& loop, ClusterSettings settings) {

@@ -23,6 +23,7 @@ struct MetaServiceOptions {
   // The first service of a cluster stores these; unset ones get the defaults of ClusterSettings.
   // A later service refuses to start if one that is set differs from the stored value.
   std::optional<Redundancy> redundancy;
+  std::uint8_t parity_count = 1;  // Counts as set if `redundancy` is.
   std::optional<std::uint32_t> chunk_size;
   std::optional<std::uint32_t> version_lifetime_ms;
   std::optional<std::uint32_t> lease_duration_ms;

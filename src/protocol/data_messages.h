@@ -368,7 +368,8 @@ struct FetchParityRequest {
   FileId file = 0;
   FragmentKey member;
   bool is_background = false;
-  SF_FIELDS(file, member, is_background)
+  std::optional<GroupId> group;  // If set, no other group of `member` is returned.
+  SF_FIELDS(file, member, is_background, group)
 };
 
 struct DiskRate {

@@ -6,29 +6,35 @@ namespace stripeflow {
 namespace {
 
 constexpr std::uint32_t kPlannedGroupFlag = 1U << 31U;
+constexpr std::uint32_t kSecondHolderFlag = 1U << 30U;
 
 }  // namespace
 
 void Fragment::EncodeTo(Encoder& encoder) const {
   const auto write = [&](const auto&... fields) { (encoder.Write(fields), ...); };
+  const bool has_second_holder = second_holder_hint != kNoServer;
   write(home, version, tag,
-        static_cast<std::uint32_t>(extents.size()) | (planned_group ? kPlannedGroupFlag : 0U));
+        static_cast<std::uint32_t>(extents.size()) | (planned_group ? kPlannedGroupFlag : 0U) |
+            (has_second_holder ? kSecondHolderFlag : 0U));
   for (const Extent& extent : extents) write(extent);
   write(crc, holder_hint);
   if (planned_group) write(*planned_group);
+  if (has_second_holder) write(second_holder_hint);
 }
 
 bool Fragment::DecodeFrom(Decoder& decoder) {
   const auto read = [&](auto&... fields) { return (decoder.Read(fields) && ...); };
-  std::uint32_t count_and_flag = 0;
-  if (!read(home, version, tag, count_and_flag)) return false;
+  std::uint32_t count_and_flags = 0;
+  if (!read(home, version, tag, count_and_flags)) return false;
   extents.clear();
-  while (extents.size() < (count_and_flag & ~kPlannedGroupFlag)) {
+  while (extents.size() < (count_and_flags & ~(kPlannedGroupFlag | kSecondHolderFlag))) {
     if (!read(extents.emplace_back())) return false;
   }
   planned_group.reset();
+  second_holder_hint = kNoServer;
   return read(crc, holder_hint) &&
-         ((count_and_flag & kPlannedGroupFlag) == 0 || read(planned_group.emplace()));
+         ((count_and_flags & kPlannedGroupFlag) == 0 || read(planned_group.emplace())) &&
+         ((count_and_flags & kSecondHolderFlag) == 0 || read(second_holder_hint));
 }
 
 std::uint64_t Fragment::GetSize() const {

@@ -13,6 +13,7 @@ inline constexpr std::size_t kDefaultChunkSize = 64 * kKiB;
 inline constexpr std::size_t kMaxChunkSize = 1 * kMiB;
 inline constexpr std::size_t kMaxFragmentExtentCount = 128;
 inline constexpr std::size_t kMaxGroupMemberCount = 32;
+inline constexpr std::size_t kMaxParityCount = 2;
 
 // Identifies a fragment within its file, in index order.
 struct FragmentKey {
@@ -49,10 +50,13 @@ struct Fragment {
   ServerId holder_hint = kNoServer;
   // Nullopt for a batched write, a trimmed copy, and data of disk formats 1 to 3.
   std::optional<PlannedGroup> planned_group;
+  // Like `holder_hint`, for row 1 of the group (see parity_code.h).
+  ServerId second_holder_hint = kNoServer;
   bool operator==(const Fragment&) const = default;
-  SF_FIELDS(home, version, tag, extents, crc, holder_hint, planned_group)
+  SF_FIELDS(home, version, tag, extents, crc, holder_hint, planned_group, second_holder_hint)
 
-  // The top bit of the extent count indicates `planned_group`, so older records decode unchanged.
+  // The top bits of the extent count indicate the last two fields, so older records decode
+  // unchanged.
   void EncodeTo(Encoder& encoder) const;
   bool DecodeFrom(Decoder& decoder);
 
@@ -113,7 +117,7 @@ using GroupId = std::uint64_t;  // Random.
 // them from parity. Another group with such an id only costs a repair one pass.
 inline constexpr GroupId kPlaceholderIdLimit = GroupId{1} << 44;
 
-// Describes an immutable parity record, whose data is the XOR of the members' zero-padded data.
+// Describes an immutable parity record, whose data is one row of the code in parity_code.h.
 // The homes, the delegates and the holder are all distinct servers.
 struct ParityGroup {
   GroupId id = 0;

@@ -8,13 +8,15 @@
 
 #include "net/format_versions.h"
 #include "net/frame.h"
+#include "protocol/cluster_settings.h"
 #include "protocol/file_state.h"
 #include "protocol/layout.h"
 #include "protocol/meta_position_messages.h"
 #include "protocol/meta_types.h"
+#include "protocol/pool_set.h"
 #include "protocol/record_loss.h"
 
-// Cluster settings, membership of the storage servers, and the file event log.
+// Membership of the storage servers, and the file event log.
 namespace stripeflow {
 
 // Servers and client sessions renew their leases at this interval.
@@ -23,21 +25,6 @@ inline constexpr Duration kHeartbeatInterval = 1s;
 inline constexpr int kSupersededError = EKEYREVOKED;
 // The server's shard has gone, or is going, to an acting owner. The server registers again.
 inline constexpr int kShardMovedError = EREMCHG;
-
-// Fixed when the first metadata service starts.
-struct ClusterSettings {
-  std::uint64_t cluster_id = 0;  // Random and never 0.
-  Redundancy redundancy = Redundancy::kParity;
-  std::uint32_t chunk_size = 64 * kKiB;
-  std::uint32_t version_lifetime_ms = 15 * 60 * 1000;
-  std::uint32_t lease_duration_ms = 10 * 1000;
-  SF_FIELDS(cluster_id, redundancy, chunk_size, version_lifetime_ms, lease_duration_ms)
-
-  Duration GetVersionLifetime() const { return std::chrono::milliseconds(version_lifetime_ms); }
-  // A holder may rely on a lease for this long after it *sent* a request that succeeded. The
-  // service waits longer before it expires the lease, to allow for clock rate errors.
-  Duration GetLeaseDuration() const { return std::chrono::milliseconds(lease_duration_ms); }
-};
 
 // An entry of the shard map. A shard is what layouts name by a server id.
 struct ShardState {
@@ -71,6 +58,8 @@ struct ServerDomain {
   Revision regrouped_revision = 0;
   SF_FIELDS(configured_name, name, regrouped_revision)
 };
+
+inline constexpr std::uint8_t kMeanPlacementWeight = 32;
 
 // While `IsActing()`, the address, the incarnation and the lease are those of the acting owner.
 struct ServerInfo {
@@ -117,10 +106,13 @@ struct ServerInfo {
   // From a restore of etcd until the end of its repair, or a drain. Another disk may have been
   // rolled back unnoticed, so no scan skips this one, and its shard gets no acting owner.
   bool is_awaited = false;
+  PoolId pool = 0;
+  // Its relative share of the stripes of new files, which follows its free space.
+  std::uint8_t placement_weight = kMeanPlacementWeight;
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
             expired_revision, is_shut_down, shard, is_short_of_space, unfit_revision, domain,
             domain_id, has_single_domain_file, has_skipped_files, deferred_loss, capacity_bytes,
-            is_awaited)
+            is_awaited, pool, placement_weight)
 };
 
 enum class RestoreState : std::uint8_t {
@@ -141,8 +133,12 @@ struct ClusterView {
   RestoreState restore_state = RestoreState::kNone;
   FileIdRange retained_ids;          // See FileIdFloorReply. Their release keeps `end`.
   std::int64_t service_time_ns = 0;  // Only in the reply to GetClusterViewRequest.
-  SF_FIELDS(revision, settings, servers, domain_revision, are_domains_protected, has_failover,
-            restore_state, retained_ids, service_time_ns)
+  // By pool: the pools with which it may share a file, itself included. Empty if there is one pool.
+  std::vector<PoolSet> pool_links;
+  // If not 0, `servers` has only those that have changed since the view of this revision.
+  Revision base_revision = 0;
+  SF_FIELDS(pool_links, base_revision, revision, settings, servers, domain_revision,
+            are_domains_protected, has_failover, restore_state, retained_ids, service_time_ns)
 
   // Null if there is no such server.
   const ServerInfo* FindServer(ServerId id) const {
@@ -163,6 +159,14 @@ struct ClusterView {
     const ServerInfo* server = FindServer(id);
     return server != nullptr ? server->GetDomain() : id;
   }
+  PoolId GetPool(ServerId id) const {
+    const ServerInfo* server = FindServer(id);
+    return server != nullptr ? server->pool : kNoPool;
+  }
+  // False only if no file that existed at `revision` has both servers in its server set.
+  bool MayShareFile(ServerId first, ServerId second) const;
+  // Returns the whole view for `update`, whose `base_revision` is 0 or this view's revision.
+  ClusterView ApplyUpdate(ClusterView update) const;
   // Retired servers do not count.
   std::size_t CountDomains() const;
   // Whether parity covers the loss of both disks at once, in the files that span several domains.
@@ -175,7 +179,8 @@ struct ClusterView {
 struct GetClusterViewRequest {
   static constexpr MessageType kType = 160;
   using Reply = ClusterView;
-  SF_FIELDS()
+  Revision known_revision = 0;  // If set, the reply may have it as its `base_revision`.
+  SF_FIELDS(known_revision)
 };
 
 // What a server has made durable.
@@ -317,8 +322,8 @@ struct HeartbeatReply {
            std::max(last_mutation_revision, view ? view->revision : 0) > witness.lease_revision;
   }
 
-  // Set if it is newer than `known_view_revision`. Raise the fences from it *before* extending the
-  // lease.
+  // Set if it is newer than `known_view_revision`, which may be its `base_revision`. Raise the
+  // fences from it *before* extending the lease.
   std::optional<ClusterView> view;
   FileEventPage events;
   // For the server's next EtcdWitness.
@@ -372,8 +377,9 @@ struct ReportUnreachableRequest {
 
 struct ProgressBarrierReply {
   Revision new_barrier = 0;
-  // For each barrier up to this one, every server has published a position that it took after the
-  // barrier's creation. 0 while any server has a PendingRepair.
+  // For each barrier up to this one, every server that may share a file with the requester has
+  // published a position that it took after the barrier's creation. 0 while one has a
+  // PendingRepair.
   Revision passed_barrier = 0;
   SF_FIELDS(new_barrier, passed_barrier)
 };
@@ -383,7 +389,8 @@ struct ProgressBarrierReply {
 struct ProgressBarrierRequest {
   static constexpr MessageType kType = 169;
   using Reply = ProgressBarrierReply;
-  SF_FIELDS()
+  ServerId server = kNoServer;  // The default may share a file with every server.
+  SF_FIELDS(server)
 };
 
 // Declares the contents of etcd current, although they lack acknowledged changes.

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 #include <vector>
@@ -315,6 +317,8 @@ struct FilePage {
   SF_FIELDS(files, next_id, id_limit)
 };
 
+inline constexpr FileId kMaxFileId = std::numeric_limits<FileId>::max();
+
 // Lists the regular files, orphans included, by id.
 struct ListFilesRequest {
   static constexpr MessageType kType = 136;
@@ -322,7 +326,14 @@ struct ListFilesRequest {
   FileId first_id = 0;
   ServerId server = kNoServer;  // If set, only files whose server set has it.
   bool includes_paths = false;
-  SF_FIELDS(first_id, server, includes_paths)
+  // These two apply only without paths.
+  bool includes_layouts = true;
+  FileId end_id = kMaxFileId;  // Exclusive.
+  SF_FIELDS(first_id, server, includes_paths, includes_layouts, end_id)
+
+  bool SelectsLayout(const Layout& layout) const {
+    return server == kNoServer || std::ranges::find(layout.servers, server) != layout.servers.end();
+  }
 };
 
 inline constexpr std::size_t kMaxLayoutRequestCount = 128;

@@ -27,22 +27,28 @@ const GroupMember* FindMember(const ParityGroup& group, const FragmentKey& key);
 // Returns the verified data of a fragment from one server.
 using FragmentFetcher = Function<Task<Result<ByteVector>>(ServerId, const Fragment&)>;
 
-// XORs the data of `members`, from their delegates or homes, into `target`, which is at least as
-// long as each. At most `concurrency` members are fetched at a time.
-Task<Status> XorMembers(EventLoop& loop, std::span<const GroupMember> members,
-                        std::size_t concurrency, const FragmentFetcher& fetch,
-                        MutableByteView target);
+// Adds the data of `members`, from their delegates or homes, to `parity`, which is at least as long
+// as each. Their indexes in `members` count as those in the group. At most `concurrency` members
+// are fetched at a time.
+Task<Status> AddMembersToRow(EventLoop& loop, std::span<const GroupMember> members, std::size_t row,
+                             std::size_t concurrency, const FragmentFetcher& fetch,
+                             MutableByteView parity);
 
 struct ReconstructionSources {
   FragmentFetcher fetch;
   std::size_t fetch_concurrency = kMaxGroupMemberCount;
-  // Optional. If the caller has the data of a member, XORs it into the view and returns true.
-  Function<Task<bool>(const Fragment&, MutableByteView)> xor_local_member;
+  std::size_t parity_count = 1;  // Of the cluster.
+  // Optional, for two rows. Returns the verified parity with the given id. With it, the fetch of
+  // one member may fail in any way.
+  Function<Task<Result<ByteVector>>(GroupId)> fetch_other_row;
+  // Optional. Returns the data of a member if the caller has it, and otherwise no buffers.
+  Function<Task<std::vector<MutableByteView>>(const Fragment&)> find_local_member;
   // Optional. Gets the members that must be fetched; its error cancels the reconstruction.
   Function<Status(std::span<const GroupMember>)> admit_fetches;
 };
 
-// Returns the verified data of `fragment`, or ENOENT if it is no member of `group`.
+// Returns the verified data of `fragment`, or ENOENT if it is no member of `group`, which may be
+// any row. The error is a loss error only if it is one for every source that has failed.
 Task<Result<ByteVector>> ReconstructFragment(EventLoop& loop, const Fragment& fragment,
                                              const ParityGroup& group, ByteVector parity,
                                              const ReconstructionSources& sources);
@@ -52,9 +58,9 @@ Task<Status> CallHolders(EventLoop& loop, const std::vector<ServerId>& servers,
                          const Fragment& fragment, bool trusts_hint,
                          const Function<Task<Status>(ServerId)>& ask);
 
-// Returns the first result that `ask` gets from a holder of `fragment`. It asks the hinted one,
-// then all other `servers` at once. The hint is wrong after a failover or a regrouping. With
-// `trusts_hint`, the others are asked only if the hinted holder answers ENOENT.
+// Returns the first result that `ask` gets from a holder of `fragment`. It asks the hinted ones in
+// turn, then all other `servers` at once. The hints are wrong after a failover or a regrouping.
+// With `trusts_hint`, the others are asked only if a hinted holder answers ENOENT.
 template <typename Value>
 Task<Result<Value>> SearchHolders(EventLoop& loop, const std::vector<ServerId>& servers,
                                   const Fragment& fragment, bool trusts_hint,

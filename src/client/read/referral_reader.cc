@@ -54,21 +54,20 @@ std::uint64_t ToLocalOffset(const ReadShare& share, std::uint64_t flow_offset) {
   return kMaxFileSize;
 }
 
-// XORs `fragment` into `target` and returns true if the slice has received it. It compares versions
+// Returns the buffers of `fragment` if the slice has received it. It compares versions
 // because equal checksums prove nothing about blocks that embed their own CRC32C.
-Task<bool> XorFromSlice(ReadSlice& slice, const Fragment& fragment, MutableByteView target) {
+Task<std::vector<MutableByteView>> FindInSlice(ReadSlice& slice, const Fragment& fragment) {
   const auto share = std::ranges::find(slice.shares, fragment.home, &ReadShare::home);
-  if (share == slice.shares.end()) co_return false;
+  if (share == slice.shares.end()) co_return std::vector<MutableByteView>();
   while (!share->is_flow_complete) co_await slice.flow_completed.Wait();
   for (const ReadPiece& piece : share->pieces) {
     if (piece.version == fragment.version && piece.crc == fragment.crc &&
         piece.size == fragment.GetSize() &&
         ToLocalOffset(*share, piece.flow_offset) == fragment.extents[0].offset) {
-      XorScatteredInto(target, share->buffer.GetRange(piece.flow_offset, piece.size));
-      co_return true;
+      co_return share->buffer.GetRange(piece.flow_offset, piece.size);
     }
   }
-  co_return false;
+  co_return std::vector<MutableByteView>();
 }
 
 ServerId GetLikelySource(const GroupMember& member) {
@@ -92,32 +91,55 @@ bool IsReconstructionFaster(Call& call, ServerId slow_server,
 }
 
 struct FetchedParity {
+  ServerId holder = kNoServer;
   ParityGroup group;
   ByteVector data;
 };
 
-Task<Result<FetchedParity>> FetchParity(Call& call, ServerId holder, const Fragment& member) {
-  const FetchParityRequest request{call.file(), member.GetKey()};
+Task<Result<FetchedParity>> FetchParity(Call& call, ServerId holder, const Fragment& member,
+                                        std::optional<GroupId> group) {
+  const FetchParityRequest request{.file = call.file(), .member = member.GetKey(), .group = group};
   const Duration home_delay = call.servers().read_loads().GetQueueDelay(member.home);
-  FetchedParity parity;
+  FetchedParity parity{.holder = holder};
   SF_CO_ASSIGN_OR_RETURN(
       parity.group, co_await CallOptionalSource(call, holder, request, parity.data, home_delay));
   SF_CO_RETURN_IF_ERROR(ValidateGroup(parity.group, holder, parity.data.size()));
+  if (group && parity.group.id != *group) {
+    co_return MakeError(EPROTO, "server {} sent group={} for group={}", holder, parity.group.id,
+                        *group);
+  }
   co_return parity;
+}
+
+// `first_holder` has the group's other row, and so cannot be of use.
+Task<Result<ByteVector>> FetchOtherRow(Call& call, const Fragment& member, ServerId first_holder,
+                                       GroupId id) {
+  const std::vector<ServerId> servers = ExcludeServers(call.layout().servers, {first_holder});
+  const auto ask_holder = [&](ServerId holder) { return FetchParity(call, holder, member, id); };
+  const bool has_hints =
+      member.second_holder_hint != kNoServer && member.second_holder_hint != member.holder_hint;
+  auto search = SearchHolders<FetchedParity>(call.loop(), servers, member, has_hints, ask_holder);
+  SF_CO_ASSIGN_OR_RETURN(FetchedParity parity, co_await search);
+  co_return std::move(parity.data);
 }
 
 // `slow_server` has the fragment too, unless it is kNoServer.
 Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const Fragment& fragment,
                                      ServerId slow_server) {
   Call& call = slice.call;
-  const auto ask_holder = [&](ServerId holder) { return FetchParity(call, holder, fragment); };
+  const auto ask_holder = [&](ServerId holder) {
+    return FetchParity(call, holder, fragment, std::nullopt);
+  };
   // The home has other ways to get the fragment, so an absent holder starts no search.
   auto search = SearchHolders<FetchedParity>(call.loop(), call.layout().servers, fragment,
                                              /*trusts_hint=*/true, ask_holder);
   SF_CO_ASSIGN_OR_RETURN(FetchedParity parity, co_await search);
   const ReconstructionSources sources{
       .fetch = std::bind_front(FetchFragment, std::ref(call), /*allows_recovery=*/false),
-      .xor_local_member = std::bind_front(XorFromSlice, std::ref(slice)),
+      .parity_count = call.servers().GetSettings().parity_count,
+      .fetch_other_row =
+          std::bind_front(FetchOtherRow, std::ref(call), std::cref(fragment), parity.holder),
+      .find_local_member = std::bind_front(FindInSlice, std::ref(slice)),
       .admit_fetches = [&](std::span<const GroupMember> members) {
         if (slow_server == kNoServer || IsReconstructionFaster(call, slow_server, members))
           return Status();

@@ -43,8 +43,8 @@ Task<Result<ByteVector>> DeriveParity(RedundancyContext& context, FileId file,
         co_await ReadParityData(context.store, file, held.id, IoPriority::kBackground));
     ByteVector parity(held_parity.view.begin(), held_parity.view.end());
     const FragmentFetcher fetch = MakeFetcher(context.peers, file, {});
-    SF_CO_RETURN_IF_ERROR(
-        co_await XorMembers(context.loop, *extra_members, kMemberFetchConcurrency, fetch, parity));
+    SF_CO_RETURN_IF_ERROR(co_await AddMembersToRow(context.loop, *extra_members, 0,
+                                                   kMemberFetchConcurrency, fetch, parity));
     parity.resize(group.GetSize());
     co_return parity;
   }
@@ -112,8 +112,8 @@ Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
   const FetchOptions options{
       .priority = priority, .allows_recovery = true, .timeout = kDataCallTimeout};
   const FragmentFetcher fetch = MakeFetcher(context.peers, file, options);
-  SF_CO_RETURN_IF_ERROR(
-      co_await XorMembers(context.loop, remaining.members, kMemberFetchConcurrency, fetch, parity));
+  SF_CO_RETURN_IF_ERROR(co_await AddMembersToRow(context.loop, remaining.members, 0,
+                                                 kMemberFetchConcurrency, fetch, parity));
   co_return ShareBytes(std::move(parity));
 }
 

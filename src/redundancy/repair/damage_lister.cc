@@ -8,7 +8,6 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kMaxPrefixCount = 65536;
-constexpr FileId kMaxFileId = std::numeric_limits<FileId>::max();
 
 bool IsOverwritten(const RangeSnapshot& snapshot, ServerId home, Extent range,
                    Version min_version) {

@@ -240,6 +240,7 @@ std::uint64_t GetCharge(const ParityGroup& group) {
   std::uint64_t charge = group.GetSize() + kEntryCharge;
   for (const GroupMember& member : group.members) {
     charge += kMemberCharge + member.fragment.extents.size() * sizeof(Extent);
+    if (member.fragment.second_holder_hint != kNoServer) charge += sizeof(ServerId);
   }
   return charge;
 }

@@ -27,6 +27,7 @@ struct ClusterConfig {
   std::uint32_t meta_count = 2;
   std::uint32_t client_count = 2;
   Redundancy redundancy = Redundancy::kParity;
+  std::uint8_t parity_count = 1;  // 2 only with Redundancy::kParity.
   std::uint32_t chunk_size = 4 * kKiB;
   Duration lease_duration = 4s;
   Duration version_lifetime = 30s;

@@ -23,6 +23,7 @@ void MetaNode::CreateProgram() {
       .listen_address = GetAddress(),
       .cluster_key = environment().cluster_key,
       .redundancy = config.redundancy,
+      .parity_count = config.parity_count,
       .chunk_size = config.chunk_size,
       .version_lifetime_ms = config.version_lifetime / 1ms,
       .lease_duration_ms = config.lease_duration / 1ms,
