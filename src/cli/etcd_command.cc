@@ -1,10 +1,12 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "etcd/certificates.h"
 #include "etcd/etcd_backup.h"
 #include "etcd/etcd_invocation.h"
 #include "etcd/startup_check.h"
 #include "meta/schema.h"
+#include "net/socket_address.h"
 
 namespace stripeflow {
 namespace {
@@ -36,6 +38,11 @@ class EtcdCommand : public Command {
 
   Status Run(const OptionSet& /*options*/) override {
     SF_RETURN_IF_ERROR(member_.Validate());
+    if (member_.peer_addresses.size() > 1) {
+      SF_RETURN_IF_ERROR(
+          AddHostToCertificate(member_.certificate_directory,
+                               SplitAddress(member_.peer_addresses[member_.index])->host));
+    }
     std::signal(SIGPIPE, SIG_IGN);
     SF_ASSIGN_OR_RETURN(const EtcdMember member, WaitUntilMemberMayVote(member_));
     const EtcdInvocation invocation(member.GetArguments());

@@ -1,10 +1,12 @@
+#include <fmt/ranges.h>
+
 #include <filesystem>
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cluster/configuration.h"
+#include "config/host_list.h"
 #include "net/socket_address.h"
 #include "tools/file_tree.h"
 
@@ -20,10 +22,10 @@ constexpr std::uint32_t kServerPortOffset = 100;
 constexpr std::uint32_t kMetricsPortOffset = 200;
 constexpr std::uint32_t kMaxServerCountPerHost = 100;
 
-Status ValidateHost(const std::string& host) {
-  static const std::regex kHost(R"([\w.-]{1,253}|\[[[:xdigit:]:.]{2,45}\])");
-  if (std::regex_match(host, kHost)) return {};
-  return MakeError(EINVAL, "\"{}\" is not a host name, an IPv4 address or an [IPv6] address", host);
+// The command line has split the list at every comma, also inside brackets.
+Status ExpandHosts(std::vector<std::string>& hosts) {
+  SF_ASSIGN_OR_RETURN(hosts, ParseHostList(fmt::format("{}", fmt::join(hosts, ","))));
+  return {};
 }
 
 class InitCommand final : public Command {
@@ -40,7 +42,10 @@ class InitCommand final : public Command {
         .Require();
     options.AddString("data-root", data_root_, "Parent of the data directories on each host")
         .SetValueName("PATH");
-    options.AddString("bind", bind_host_, "IP address on which all processes listen")
+    options
+        .AddString("bind", bind_host_,
+                   "IP address on which all processes listen (default: 0.0.0.0, or :: if a host is "
+                   "an IPv6 address)")
         .SetValueName("IP");
     options.AddInteger("base-port", base_port_,
                        "Port of the metadata service. etcd uses +1 and +2, the service's metrics "
@@ -53,6 +58,7 @@ class InitCommand final : public Command {
 
   Status Run(const OptionSet& /*options*/) override {
     const ClusterDirectory directory(path_);
+    SF_RETURN_IF_ERROR(ResolveHosts());
     SF_RETURN_IF_ERROR(CheckOptions(directory));
     SF_RETURN_IF_ERROR(settings_.Resolve(server_hosts_.size()));
     SF_RETURN_IF_ERROR(MakeDirectories(*CreateLocalFileSystem(), directory.path()));
@@ -77,20 +83,33 @@ class InitCommand final : public Command {
   }
 
  private:
+  Status ResolveHosts() {
+    SF_RETURN_IF_ERROR(ExpandHosts(meta_hosts_).WithContext("--meta-hosts"));
+    SF_RETURN_IF_ERROR(ExpandHosts(server_hosts_).WithContext("--server-hosts"));
+    const auto is_ipv6 = [](const std::string& host) { return host.starts_with('['); };
+    const bool has_ipv6 =
+        std::ranges::any_of(meta_hosts_, is_ipv6) || std::ranges::any_of(server_hosts_, is_ipv6);
+    if (bind_host_.empty()) bind_host_ = has_ipv6 ? "::" : "0.0.0.0";
+    bind_host_ = AddBracketsIfIpv6(bind_host_);
+    if (has_ipv6 && !is_ipv6(bind_host_))
+      return MakeError(EINVAL, "--bind {} does not listen on the hosts' IPv6 addresses",
+                       bind_host_);
+    return {};
+  }
+
   Status CheckOptions(const ClusterDirectory& directory) const {
     if (directory.HasCluster()) {
       return MakeError(EEXIST, "{} already exists", directory.GetClientConfigPath());
     }
     if (!settings_.server.contains("capacity")) return MakeError(EINVAL, "--capacity is required");
     for (const std::string& host : meta_hosts_) {
-      SF_RETURN_IF_ERROR(ValidateHost(host).WithContext("--meta-hosts"));
       if (std::ranges::count(meta_hosts_, host) > 1) {
         return MakeError(EINVAL, "--meta-hosts lists {} twice", host);
       }
     }
+    std::map<std::string, std::uint32_t> server_count_by_host;
     for (const std::string& host : server_hosts_) {
-      SF_RETURN_IF_ERROR(ValidateHost(host).WithContext("--server-hosts"));
-      if (std::ranges::count(server_hosts_, host) > kMaxServerCountPerHost) {
+      if (++server_count_by_host[host] > kMaxServerCountPerHost) {
         return MakeError(EINVAL, "--server-hosts lists {} more than {} times", host,
                          kMaxServerCountPerHost);
       }
@@ -150,7 +169,7 @@ class InitCommand final : public Command {
   std::vector<std::string> meta_hosts_;
   std::vector<std::string> server_hosts_;
   std::string data_root_ = "/var/lib/stripeflow";
-  std::string bind_host_ = "0.0.0.0";
+  std::string bind_host_;
   std::uint32_t base_port_ = 7300;
   ProcessSettings settings_;
   bool is_json_ = false;
@@ -160,7 +179,8 @@ const CommandRegistration<InitCommand> kRegistration({
     .name = "cluster init",
     .summary = "Generate the key, certificates and configuration of a multi-host cluster",
     .details = "Starts nothing. The files refer to each other by relative paths, so the directory "
-               "can be copied anywhere. --capacity is required.",
+               "can be copied anywhere. --capacity is required. A list of hosts may have ranges, "
+               "as in s[00-63].",
     .examples = {"stripeflow cluster init --dir site --meta-hosts m0,m1,m2 "
                  "--server-hosts s0,s1,s2,s3 --capacity 8TB"},
 });

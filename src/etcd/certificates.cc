@@ -71,12 +71,16 @@ Result<Identity> CreateIdentity(const char* common_name, const Extensions& exten
   return identity;
 }
 
+bool IsIpAddress(const std::string& host) {
+  in6_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+         inet_pton(AF_INET6, host.c_str(), &address) == 1;
+}
+
 Result<std::string> FormatAlternativeNames(const std::vector<std::string>& hosts) {
   std::string names = fmt::format("DNS:{},DNS:localhost,IP:127.0.0.1,IP:::1", kEtcdServerName);
   for (const std::string& host : hosts) {
-    in6_addr address{};
-    const bool is_address = inet_pton(AF_INET, host.c_str(), &address) == 1 ||
-                            inet_pton(AF_INET6, host.c_str(), &address) == 1;
+    const bool is_address = IsIpAddress(host);
     const bool is_name = !host.empty() && std::ranges::all_of(host, [](unsigned char character) {
       return std::isalnum(character) != 0 || character == '-' || character == '_' ||
              character == '.';
@@ -103,6 +107,34 @@ Status WriteCertificate(const std::string& path, const Identity& identity) {
       path, [&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); });
 }
 
+Status WritePrivateKey(const std::string& path, const Identity& identity) {
+  return WritePemFile(path, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, identity.key.get(), nullptr, nullptr, 0, nullptr,
+                                    nullptr);
+  });
+}
+
+template <typename Pointer, typename Reader>
+Result<Pointer> ReadPemFile(const std::string& path, Reader read) {
+  SF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path));
+  const std::unique_ptr<BIO, Deleter<BIO_free>> input(BIO_new_mem_buf(text.c_str(), -1));
+  Pointer object(input ? read(input.get(), nullptr, nullptr, nullptr) : nullptr);
+  if (!object) return MakeOpenSslError("decode " + path);
+  return object;
+}
+
+bool AddAlternativeName(X509* certificate, const std::string& host) {
+  const std::unique_ptr<GENERAL_NAMES, Deleter<GENERAL_NAMES_free>> names(
+      static_cast<GENERAL_NAMES*>(
+          X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)));
+  if (!names) return false;
+  GENERAL_NAME* name = a2i_GENERAL_NAME(nullptr, nullptr, nullptr,
+                                        IsIpAddress(host) ? GEN_IPADD : GEN_DNS, host.c_str(), 0);
+  return name != nullptr && sk_GENERAL_NAME_push(names.get(), name) > 0 &&
+         X509_add1_ext_i2d(certificate, NID_subject_alt_name, names.get(), 0, X509V3_ADD_REPLACE) ==
+             1;
+}
+
 }  // namespace
 
 Status CreateCertificates(const std::string& directory, const std::vector<std::string>& hosts) {
@@ -122,13 +154,32 @@ Status CreateCertificates(const std::string& directory, const std::vector<std::s
                       CreateIdentity("stripeflow-authority", authority_extensions, nullptr));
   SF_ASSIGN_OR_RETURN(const Identity member,
                       CreateIdentity(kEtcdServerName, member_extensions, &authority));
-  SF_RETURN_IF_ERROR(WritePemFile(paths.private_key, [&](BIO* output) {
-    return PEM_write_bio_PrivateKey(output, member.key.get(), nullptr, nullptr, 0, nullptr,
-                                    nullptr);
-  }));
+  SF_RETURN_IF_ERROR(WritePrivateKey(paths.authority_key, authority));
+  SF_RETURN_IF_ERROR(WritePrivateKey(paths.private_key, member));
   SF_RETURN_IF_ERROR(WriteCertificate(paths.certificate, member));
   // Written last, so that an interrupted call can be repeated.
   return WriteCertificate(paths.authority, authority);
+}
+
+Status AddHostToCertificate(const std::string& directory, const std::string& host) {
+  const CertificatePaths paths(directory);
+  Identity member;
+  SF_ASSIGN_OR_RETURN(member.certificate,
+                      ReadPemFile<CertificatePointer>(paths.certificate, PEM_read_bio_X509));
+  X509* certificate = member.certificate.get();
+  const int match = IsIpAddress(host) ? X509_check_ip_asc(certificate, host.c_str(), 0)
+                                      : X509_check_host(certificate, host.c_str(), 0, 0, nullptr);
+  if (match == 1) return {};
+  const auto key = ReadPemFile<KeyPointer>(paths.authority_key, PEM_read_bio_PrivateKey);
+  if (!key.ok()) {
+    return key.status().WithContext(
+        fmt::format("{} does not name host={}, so replace the keys (see \"Keys\" in operations.md)",
+                    paths.certificate, host));
+  }
+  if (!AddAlternativeName(certificate, host) ||
+      X509_sign(certificate, key->get(), EVP_sha256()) <= 0)
+    return MakeOpenSslError(fmt::format("add host={} to {}", host, paths.certificate));
+  return WriteCertificate(paths.certificate, member);
 }
 
 }  // namespace stripeflow

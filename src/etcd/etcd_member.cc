@@ -52,6 +52,8 @@ std::vector<std::string> EtcdMember::GetArguments() const {
       arguments.end(),
       {"--data-dir=" + data_directory, "--listen-client-urls=https://" + GetClientListenAddress(),
        "--listen-peer-urls=https://" + GetPeerListenAddress(), "--log-level=warn"});
+  // The certificate authenticates a peer. Its source address depends on routes, so no name has it.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification");
   if (forces_new_cluster) arguments.emplace_back("--force-new-cluster");
   AddTlsArguments(CertificatePaths(certificate_directory), arguments);
   return arguments;

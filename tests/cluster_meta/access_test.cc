@@ -63,5 +63,26 @@ TEST(CertificateTest, CreationChecksHostsAndNeverReplacesCertificates) {
   EXPECT_EQ(CreateCertificates(directory.path(), {}).code(), EEXIST);
 }
 
+TEST(CertificateTest, ANewHostIsAddedUnderTheSameAuthority) {
+  const TemporaryDirectory directory;
+  const CertificatePaths paths(directory.path());
+  const auto is_valid_for = [&](const char* option, const char* host) {
+    return RunCommand(
+               {"openssl", "verify", "-CAfile", paths.authority, option, host, paths.certificate})
+        .ok();
+  };
+  ASSERT_TRUE(IsOk(CreateCertificates(directory.path(), {"m2"})));
+  EXPECT_FALSE(is_valid_for("-verify_hostname", "m3"));
+  ASSERT_TRUE(IsOk(AddHostToCertificate(directory.path(), "m3")));
+  ASSERT_TRUE(IsOk(AddHostToCertificate(directory.path(), "fd00::3")));
+  EXPECT_TRUE(is_valid_for("-verify_hostname", "m2"));
+  EXPECT_TRUE(is_valid_for("-verify_hostname", "m3"));
+  EXPECT_TRUE(is_valid_for("-verify_ip", "fd00::3"));
+
+  ASSERT_EQ(::unlink(paths.authority_key.c_str()), 0);
+  EXPECT_TRUE(IsOk(AddHostToCertificate(directory.path(), "m3")));
+  EXPECT_EQ(AddHostToCertificate(directory.path(), "m4").code(), ENOENT);
+}
+
 }  // namespace
 }  // namespace stripeflow::test
