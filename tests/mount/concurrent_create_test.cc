@@ -49,12 +49,7 @@ class ConcurrentCreateTest : public MountFixture {
     }
     std::set<std::string> names;
     std::size_t event_count = 0;
-    // Each iteration allows one round trip.
-    EXPECT_TRUE(WaitUntil([&] {
-      relayed_->relay->SetCondition({.blocks_replies = true});
-      std::this_thread::sleep_for(20ms);
-      relayed_->relay->SetCondition({.blocks_requests = true});
-      std::this_thread::sleep_for(50ms);
+    const auto has_result = [&] {
       // Each name is padded to the size of an event.
       std::array<char, 2 * sizeof(inotify_event)> event{};
       for (; ::read(events_.get(), event.data(), event.size()) > 0; ++event_count)
@@ -62,6 +57,14 @@ class ConcurrentCreateTest : public MountFixture {
       std::erase_if(names,
                     [&](const auto& name) { return std::filesystem::exists(GetOtherPath(name)); });
       return names.size() >= 2 || event_count == kThreadCount;
+    };
+    // Each iteration allows one round trip, if the mount handles its reply within the timeout.
+    EXPECT_TRUE(WaitUntil([&] {
+      relayed_->relay->SetCondition({.blocks_replies = true});
+      std::this_thread::sleep_for(20ms);
+      relayed_->relay->SetCondition({.blocks_requests = true});
+      std::this_thread::sleep_for(50ms);
+      return WaitUntil(has_result, 500ms);
     }));
     EXPECT_GE(names.size(), 2) << "the commits did not overlap";
     return names;

@@ -9,6 +9,7 @@
 #include <latch>
 #include <thread>
 
+#include "base/text_file.h"
 #include "mount/preload/preload_fixture.h"
 
 namespace stripeflow::test {
@@ -152,7 +153,13 @@ TEST_F(SmallBufferTest, AHandledSigtermDoesNotFailAWriteThatHasMadeProgress) {
     const void* data = ::mmap(nullptr, kGiB, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     return GetErrno(::pwrite(file.get(), data, kGiB, 0));
   });
-  ASSERT_TRUE(WaitUntil([&] { return IsWaitingForMount(writer.pid()); }, 1min, 1ms));
+  // The library also waits for the mount before the transfer, which begins by blocking signals.
+  const auto is_in_transfer = [&] {
+    const std::string status = GetValue(ReadTextFile(fmt::format("/proc/{}/status", writer.pid())));
+    return status.find("SigBlk:\t0000000000000000") == std::string::npos &&
+           IsWaitingForMount(writer.pid());
+  };
+  ASSERT_TRUE(WaitUntil(is_in_transfer, 1min, 1ms));
   ::kill(writer.pid(), SIGTERM);
   WaitUntil([&] {
     return GetAttributes(GetSecondPath("file")).st_size > 1 << 20 || writer.Wait(0s) != -1;
