@@ -20,7 +20,7 @@ define run_tests
 ctest --test-dir $(1) --parallel $(TEST_JOB_COUNT) --output-on-failure --no-tests=error $(CTEST_OPTIONS)
 endef
 
-.PHONY: all demo test lint format test-asan test-tsan package install clean
+.PHONY: all demo test lint format test-asan test-tsan test-monitoring package install clean
 .PHONY: build-dependencies test-dependencies test-build
 .NOTPARALLEL:
 
@@ -49,6 +49,10 @@ test-asan: test-dependencies
 test-tsan: test-dependencies
 	$(call compile,$(BUILD_DIRECTORY)-tsan,ON,thread)
 	$(call run_tests,$(BUILD_DIRECTORY)-tsan)
+
+test-monitoring: all
+	scripts/install-dependencies monitoring
+	tests/monitoring/check-monitoring $(BUILD_DIRECTORY)/bin/stripeflow
 
 package: all
 	scripts/install-dependencies package

@@ -21,6 +21,7 @@ install(CODE "
 install(DIRECTORY ${generated}/man1 TYPE MAN)
 install(DIRECTORY ${packaging}/systemd/ DESTINATION lib/systemd/system
         FILES_MATCHING PATTERN "*.service" PATTERN "*.timer")
+install(DIRECTORY ${packaging}/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/stripeflow)
 install(PROGRAMS ${packaging}/mount.fuse.stripeflow TYPE SBIN)
 install(FILES ${packaging}/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME stripeflow.conf)
 install(FILES ${packaging}/systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-stripeflow.conf)
