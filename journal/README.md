@@ -103,6 +103,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Quotas, hard links and load by job](quotas.md)
 - [Starting a cluster on one host](local-cluster.md)
 - [Upgrades, restores and lost etcd members](upgrade-and-restore.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Draining a server](draining.md)
 
 ## Bugs

@@ -9,7 +9,7 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME runtime)
 set_target_properties(stripeflow_shared PROPERTIES EXPORT_NAME stripeflow)
 install(TARGETS stripeflow_executable stripeflow_preload)
 install(TARGETS stripeflow_shared EXPORT stripeflow_targets LIBRARY NAMELINK_COMPONENT dev)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC OPTIONAL)
 
 install(CODE "

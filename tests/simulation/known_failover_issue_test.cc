@@ -4,7 +4,7 @@
 #include "simulation/failover_fixture.h"
 #include "support/test_helpers.h"
 
-// Expected failures. Each shows one of the README's known issues.
+// Expected failures. Each shows an entry of docs/known-issues.md.
 namespace stripeflow::simulation {
 namespace {
 
