@@ -66,14 +66,14 @@ class StatusCommand final : public Command {
     }
     report["servers"] = DescribeServers(snapshot);
     if (snapshot.metadata_status.ok()) {
-      report["redundancy"] =
-          snapshot.settings.redundancy == Redundancy::kParity ? "parity" : "none";
+      report["redundancy"] = snapshot.settings.GetRedundancyName();
     } else {
       report["error"] = snapshot.metadata_status.message();
     }
     const Protection protection = AssessProtection(snapshot);
     report["is_protected"] = protection.exposure.empty();
     if (!protection.exposure.empty()) report["exposure"] = protection.exposure;
+    report["tolerated_domain_losses"] = protection.tolerated_loss_count;
     report["failure_domain_count"] = protection.domain_count;
     report["parity_fraction"] = protection.parity_fraction;
     report["problems"] = DescribeProblems(*monitor, snapshot);
@@ -152,13 +152,15 @@ class StatusCommand final : public Command {
                                     : "redundancy: " + FormatField(report, "redundancy");
     fmt::print("{}\n{} of {} servers are healthy; {}\n", FormatTable("lllrrrl", rows),
                healthy_count, snapshot.servers.size(), summary);
-    if (report.value("redundancy", "") == "parity") {
-      fmt::print("{} failure domains; parity adds at least {:.1f}%; {}\n",
-                 FormatField(report, "failure_domain_count"),
-                 100 * report["parity_fraction"].get<double>(),
-                 report.contains("exposure")
-                     ? "not protected: " + EscapeControlCharacters(FormatField(report, "exposure"))
-                     : "protected");
+    if (report.value("redundancy", "none") != "none") {
+      fmt::print(
+          "{} failure domains, of which {} more may be lost; parity adds at least {:.1f}%; {}\n",
+          FormatField(report, "failure_domain_count"),
+          FormatField(report, "tolerated_domain_losses"),
+          100 * report["parity_fraction"].get<double>(),
+          report.contains("exposure")
+              ? "not protected: " + EscapeControlCharacters(FormatField(report, "exposure"))
+              : "protected");
     }
     for (const Json& problem : report["problems"]) {
       fmt::print("PROBLEM {}\n", EscapeControlCharacters(problem.get<std::string>()));

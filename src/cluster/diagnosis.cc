@@ -16,6 +16,7 @@
 #include "cluster/damaged_files.h"
 #include "config/toml_file.h"
 #include "config/units.h"
+#include "protocol/lost_domains.h"
 #include "protocol/rebuild_reserve.h"
 #include "protocol/shard_map.h"
 
@@ -166,7 +167,7 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
   }
 }
 
-// The largest failure domain must fit into the others.
+// The largest failure domains that parity covers must fit into the others.
 void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& findings) {
   std::vector<SpaceStatus> spaces;
   std::map<std::uint64_t, std::uint64_t> used_bytes;              // By domain.
@@ -177,24 +178,33 @@ void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& fin
   for (const ServerSnapshot& server : snapshot.servers) {
     if (server.IsServing()) used_bytes[get_domain(server)] += server.status->space.used_bytes;
   }
-  if (!snapshot.view.has_failover || used_bytes.size() < 2) return;
-  const auto largest =
-      std::ranges::max_element(used_bytes, {}, [](const auto& entry) { return entry.second; });
-  // An absent disk is rebuilt before any other can fail over.
+  const std::size_t budget = GetLossBudget(snapshot.view);
+  if (!snapshot.view.has_failover || used_bytes.size() <= budget) return;
+  // An absent disk counts as one of the size of the largest domain, and is rebuilt on all others.
   const bool has_absent_disk =
       std::ranges::any_of(snapshot.view.servers, &ServerInfo::HasAbsentDisk);
-  if (used_bytes.size() < 3 && !has_absent_disk) return;
+  const std::size_t loss_count =
+      has_absent_disk ? 1 : std::min(budget, used_bytes.size() - budget - 1);
+  if (loss_count == 0) return;
+  std::uint64_t lost_bytes = 0;
+  for (std::size_t step = 0; step < loss_count; ++step) {
+    const auto largest =
+        std::ranges::max_element(used_bytes, {}, [](const auto& entry) { return entry.second; });
+    lost_bytes += largest->second;
+    if (!has_absent_disk) used_bytes.erase(largest);
+  }
   for (const ServerSnapshot& server : snapshot.servers) {
-    const bool survives = has_absent_disk || get_domain(server) != largest->first;
-    if (server.IsServing() && survives) spaces.push_back(server.status->space);
+    if (server.IsServing() && used_bytes.contains(get_domain(server)))
+      spaces.push_back(server.status->space);
   }
   const SpaceStatus total = SumSpace(spaces);
-  if (HasRoomForRebuild(total, largest->second)) return;
+  if (HasRoomForRebuild(total, lost_bytes)) return;
   findings.push_back(
       {"rebuild room", Severity::kWarning,
-       fmt::format("a lost failure domain needs {}, and the others have {} available",
-                   FormatSize(largest->second),
-                   FormatSize(total.available_bytes + total.reserved_bytes)),
+       fmt::format(
+           "{} {}, and the others have {} available",
+           loss_count == 1 ? "a lost failure domain needs" : "two lost failure domains need",
+           FormatSize(lost_bytes), FormatSize(total.available_bytes + total.reserved_bytes)),
        "delete files or add servers; until then a lost server's data is not rebuilt"});
 }
 

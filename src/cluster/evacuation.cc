@@ -7,6 +7,7 @@
 #include "cluster/drain.h"
 #include "cluster/server_paging.h"
 #include "config/units.h"
+#include "protocol/lost_domains.h"
 #include "protocol/peer_messages.h"
 #include "protocol/placement.h"
 #include "protocol/rebuild_reserve.h"
@@ -278,7 +279,7 @@ Status ReturnShard(ClusterMonitor& monitor, ServerId server,
 
 bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server) {
   const std::vector<ServerId> remaining = ListRemainingServers(view, layout, server);
-  return view.has_failover && Placement(view, layout).CountDomains(remaining) >= 2;
+  return view.has_failover && Placement(view, layout).CountDomains(remaining) > GetLossBudget(view);
 }
 
 Status EvacuateServer(ClusterMonitor& monitor, ServerId server,

@@ -3,17 +3,23 @@
 #include <set>
 
 #include "net/socket_address.h"
+#include "protocol/lost_domains.h"
 #include "protocol/placement.h"
 
 namespace stripeflow {
 namespace {
 
-std::string FindServerExposure(const ClusterView& view, const ServerSnapshot& server) {
+// Why the server's disk counts as lost. Empty if it does not.
+std::string DescribeLoss(const ServerSnapshot& server) {
   const ServerInfo& info = server.info;
   if (info.HasAbsentDisk()) return fmt::format("server {} is not rebuilt yet", info.id);
   if (!info.IsActing() && server.GetState() != "healthy") {
     return fmt::format("server {} is {}", info.id, server.GetState());
   }
+  return "";
+}
+
+std::string FindDomainExposure(const ClusterView& view, const ServerInfo& info) {
   if (info.domain.name.empty() && !info.shard.is_retired)
     return fmt::format("server {} has not reported its failure domain", info.id);
   if (NeedsDomainChange(view, info.id)) {
@@ -25,9 +31,9 @@ std::string FindServerExposure(const ClusterView& view, const ServerSnapshot& se
   }
   if (view.CountDomains() > 1 && info.has_single_domain_file) {
     return fmt::format(
-        "server {} has a file within one failure domain; its log names the file that needs a new "
+        "server {} has a file within {}; its log names the file that needs a new "
         "copy",
-        info.id);
+        info.id, GetLossBudget(view) == 1 ? "one failure domain" : "too few failure domains");
   }
   return "";
 }
@@ -51,17 +57,28 @@ std::string FindSharedNameExposure(const ClusterView& view) {
       hosts.size(), name);
 }
 
-std::string FindExposure(const ClusterSnapshot& snapshot) {
-  if (!snapshot.metadata_status.ok()) return "the metadata service does not answer";
-  if (snapshot.settings.redundancy != Redundancy::kParity) return "the cluster has no parity";
-  if (snapshot.servers.empty()) return "etcd lists no storage server";
+// Fills in `exposure` and `tolerated_loss_count`.
+Protection AssessLosses(const ClusterSnapshot& snapshot) {
+  if (!snapshot.metadata_status.ok()) return {"the metadata service does not answer"};
+  if (snapshot.settings.redundancy != Redundancy::kParity) return {"the cluster has no parity"};
+  if (snapshot.servers.empty()) return {"etcd lists no storage server"};
+  const ClusterView& view = snapshot.view;
+  std::vector<ServerId> lost_servers;
+  std::size_t remaining_count = GetLossBudget(view);
   for (const auto* servers : {&snapshot.servers, &snapshot.retired_servers}) {
     for (const ServerSnapshot& server : *servers) {
-      std::string exposure = FindServerExposure(snapshot.view, server);
-      if (!exposure.empty()) return exposure;
+      if (const std::string loss = DescribeLoss(server); !loss.empty()) {
+        lost_servers.push_back(server.info.id);
+        const std::size_t lost_count = CountLostDomainsInAnyFile(view, lost_servers);
+        if (lost_count >= GetLossBudget(view)) return {loss};
+        remaining_count = GetLossBudget(view) - lost_count;
+      }
+      const std::string exposure = FindDomainExposure(view, server.info);
+      if (!exposure.empty()) return {exposure};
     }
   }
-  return FindSharedNameExposure(snapshot.view);
+  const std::string exposure = FindSharedNameExposure(view);
+  return {exposure, exposure.empty() ? remaining_count : 0};
 }
 
 }  // namespace
@@ -75,7 +92,10 @@ Protection AssessProtection(const ClusterSnapshot& snapshot) {
     servers.push_back(server.id);
     domains.insert(view.CountDomains() > 1 ? server.GetDomain() : server.id);
   }
-  return {FindExposure(snapshot), domains.size(), GetParityFraction(view, servers)};
+  Protection protection = AssessLosses(snapshot);
+  protection.domain_count = domains.size();
+  protection.parity_fraction = GetParityFraction(view, servers);
+  return protection;
 }
 
 }  // namespace stripeflow

@@ -15,7 +15,7 @@ std::size_t CountDistinctIds(std::vector<ServerId> ids) {
 
 }  // namespace
 
-std::size_t GetLossBudget(const ClusterView& /*view*/) { return 1; }
+std::size_t GetLossBudget(const ClusterView& view) { return view.settings.parity_count; }
 
 std::size_t CountLostDomains(const ClusterView& view, std::span<const ServerId> servers) {
   std::vector<DomainId> domains(servers.begin(), servers.end());
@@ -27,7 +27,7 @@ std::size_t CountLostDomains(const ClusterView& view, std::span<const ServerId> 
 
 std::size_t CountLostDomains(const ClusterView& view, const Layout& layout,
                              std::span<const ServerId> servers) {
-  if (servers.size() > 1 && IsWithinOneDomain(view, layout))
+  if (servers.size() > 1 && HasTooFewDomains(view, layout))
     return CountDistinctIds({servers.begin(), servers.end()});
   return CountLostDomains(view, servers);
 }
@@ -49,6 +49,11 @@ bool IsLossCovered(const ClusterView& view, const Layout& layout,
 
 bool IsLossCoveredInAllFiles(const ClusterView& view, std::span<const ServerId> servers) {
   return CountLostDomainsInAnyFile(view, servers) <= GetLossBudget(view);
+}
+
+std::size_t GetFailoverWitnessCount(const ClusterView& view, std::size_t other_domain_count) {
+  const std::size_t budget = GetLossBudget(view);
+  return std::min(budget + 2, other_domain_count - std::min(other_domain_count, budget - 1));
 }
 
 bool ShareFailureDomain(const ClusterView& view, const Layout& layout, ServerId first,

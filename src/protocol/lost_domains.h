@@ -31,6 +31,10 @@ bool IsLossCoveredInAllFiles(const ClusterView& view, std::span<const ServerId> 
 bool ShareFailureDomain(const ClusterView& view, const Layout& layout, ServerId first,
                         ServerId second);
 
+// An acting owner serves once this many of `other_domain_count` domains have saved its
+// registration. The others may be absent too.
+std::size_t GetFailoverWitnessCount(const ClusterView& view, std::size_t other_domain_count);
+
 // Returns `server` and the servers of `view` for which `is_lost` holds.
 template <typename Predicate>
 std::vector<ServerId> ListLostServers(const ClusterView& view, ServerId server, Predicate is_lost) {

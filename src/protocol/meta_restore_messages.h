@@ -32,10 +32,6 @@ struct WaitForSnapshotsRequest {
   SF_FIELDS(view_revision, excluded_server, awaits_down_servers)
 };
 
-// An acting owner serves once this many other domains, or all that have a disk, have saved its
-// registration.
-inline constexpr std::size_t kFailoverWitnessCount = 3;
-
 // To a storage server, which replies once it has saved a snapshot of `revision` or a later one.
 struct SaveSnapshotRequest {
   static constexpr MessageType kType = 119;

@@ -17,7 +17,7 @@ std::map<DomainId, std::size_t> CountServersByDomain(const ClusterView& view,
 }  // namespace
 
 Placement::Placement(const ClusterView& view, const Layout& layout)
-    : revision_(view.domain_revision) {
+    : revision_(view.domain_revision), parity_count_(GetLossBudget(view)) {
   if (layout.redundancy != Redundancy::kParity) return;
   domains_.reserve(layout.servers.size());
   for (const ServerId id : layout.servers) {
@@ -26,7 +26,7 @@ Placement::Placement(const ClusterView& view, const Layout& layout)
     domains_.emplace_back(id, server != nullptr ? server->GetDomain() : id);
   }
   std::ranges::sort(domains_);
-  if (CountDomains(layout.servers) == layout.servers.size() || IsWithinOneDomain(view, layout)) {
+  if (CountDomains(layout.servers) == layout.servers.size() || HasTooFewDomains(view, layout)) {
     domains_.clear();
   }
 }
@@ -70,7 +70,8 @@ std::vector<ServerId> Placement::ListDelegates(ServerId home,
                                                std::vector<ServerId> candidates) const {
   const std::size_t other_domain_count = CountDomains(ExcludeDomains(candidates, {home}));
   std::erase_if(candidates, [&](ServerId server) {
-    return server == home || other_domain_count < (GetDomain(server) == GetDomain(home) ? 1 : 2);
+    return server == home ||
+           other_domain_count < parity_count_ + (GetDomain(server) == GetDomain(home) ? 0 : 1);
   });
   return candidates;
 }
@@ -94,23 +95,16 @@ std::size_t GroupPacker::AddMember(DomainId home, DomainId location, std::size_t
   return index;
 }
 
-bool IsWithinOneDomain(const ClusterView& view, const Layout& layout) {
-  std::optional<DomainId> domain;
+bool HasTooFewDomains(const ClusterView& view, const Layout& layout) {
+  std::vector<DomainId> domains;
   for (const ServerId id : layout.servers) {
     const ServerInfo* server = view.FindServer(id);
     if (server != nullptr && server->shard.is_retired) continue;
-    if (domain && domain != view.GetDomain(id)) return false;
-    domain = view.GetDomain(id);
+    if (std::ranges::count(domains, view.GetDomain(id)) != 0) continue;
+    if (domains.size() == GetLossBudget(view)) return false;
+    domains.push_back(view.GetDomain(id));
   }
-  return domain.has_value();
-}
-
-bool IsLossCovered(const ClusterView& view, const Layout& layout, ServerId first, ServerId second) {
-  return IsLossCovered(view, layout, std::array{first, second});
-}
-
-bool IsLossCoveredInAllFiles(const ClusterView& view, ServerId first, ServerId second) {
-  return IsLossCoveredInAllFiles(view, std::array{first, second});
+  return !domains.empty();
 }
 
 std::vector<ServerId> InterleaveDomains(const ClusterView& view, std::vector<ServerId> servers) {
@@ -130,12 +124,17 @@ std::vector<ServerId> InterleaveDomains(const ClusterView& view, std::vector<Ser
 double GetParityFraction(const ClusterView& view, const std::vector<ServerId>& servers) {
   if (view.settings.redundancy != Redundancy::kParity || servers.size() < 2) return 0;
   const std::map<DomainId, std::size_t> counts = CountServersByDomain(view, servers);
-  if (counts.size() == 1) return 1.0 / std::min(servers.size() - 1, kMaxGroupMemberCount);
+  const std::size_t parity_count = GetLossBudget(view);
+  const auto get_group_fraction = [parity_count](std::size_t domain_count) {
+    const std::size_t member_count = domain_count - std::min(domain_count, parity_count);
+    return 1.0 / std::clamp<std::size_t>(member_count, 1, kMaxGroupMemberCount);
+  };
+  if (counts.size() <= parity_count) return parity_count * get_group_fraction(servers.size());
   // Each fragment of the largest domain needs a group of its own.
-  double fraction = 1.0 / std::min(counts.size() - 1, kMaxGroupMemberCount);
+  double fraction = get_group_fraction(counts.size());
   for (const auto& entry : counts)
     fraction = std::max(fraction, 1.0 * entry.second / servers.size());
-  return fraction;
+  return parity_count * fraction;
 }
 
 bool NeedsDomainChange(const ClusterView& view, ServerId server) {

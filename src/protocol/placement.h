@@ -16,7 +16,7 @@ class Placement {
  public:
   // Each server is a domain.
   Placement() = default;
-  // A server set that lies within one domain also has one for each server.
+  // A server set with too few domains also has one for each server.
   Placement(const ClusterView& view, const Layout& layout);
 
   // Servers refuse parity and size marks that were placed by an older one than they know.
@@ -30,11 +30,13 @@ class Placement {
   // Returns the `candidates`, in order, that share no domain with `occupied`.
   std::vector<ServerId> ExcludeDomains(std::vector<ServerId> candidates,
                                        std::vector<ServerId> occupied) const;
-  // Returns the `candidates` that can store a fragment of `home` and leave one for its parity.
+  // Returns the `candidates` that can store a fragment of `home` and leave a domain for each
+  // parity.
   std::vector<ServerId> ListDelegates(ServerId home, std::vector<ServerId> candidates) const;
 
  private:
   Revision revision_ = 0;
+  std::size_t parity_count_ = 1;
   std::vector<std::pair<ServerId, DomainId>> domains_;  // By server.
 };
 
@@ -68,11 +70,9 @@ class GroupPacker {
   std::map<DomainId, std::size_t> next_indexes_;
 };
 
-// Whether all servers of `layout`, apart from retired ones, are in one domain.
-bool IsWithinOneDomain(const ClusterView& view, const Layout& layout);
-// As in lost_domains.h, for two servers.
-bool IsLossCovered(const ClusterView& view, const Layout& layout, ServerId first, ServerId second);
-bool IsLossCoveredInAllFiles(const ClusterView& view, ServerId first, ServerId second);
+// Whether the servers of `layout`, apart from retired ones, have no domain for a copy beside those
+// that parity covers. Each disk of such a file counts as a domain.
+bool HasTooFewDomains(const ClusterView& view, const Layout& layout);
 
 // Orders `servers` so that each domain is spread evenly, and neighbors differ in their domains.
 std::vector<ServerId> InterleaveDomains(const ClusterView& view, std::vector<ServerId> servers);

@@ -5,22 +5,27 @@
 
 #include "net/socket_address.h"
 #include "protocol/fragment.h"
+#include "protocol/lost_domains.h"
 
 namespace stripeflow {
 namespace {
 
 constexpr double kMinFreeFractionAfterRebuild = 1.0 / 32;
-constexpr std::size_t kMinDomainCount = 3;
 // Capacities are compared in slices of a disk, so nearly equal ones count as equal.
 constexpr std::size_t kSliceCount = 16;
 
 // Some of a cluster's disks.
 class DiskSet {
  public:
+  explicit DiskSet(std::size_t parity_count) : parity_count_(parity_count) {}
+
   void AddDisk(DomainId domain) { ++counts_[domain]; }
-  void RemoveLargestDomain() {
-    counts_.erase(
-        std::ranges::max_element(counts_, {}, [](const auto& entry) { return entry.second; }));
+  // Removes as many as parity covers, but leaves those that a group needs.
+  void RemoveLargestDomains() {
+    for (std::size_t step = 0; step < parity_count_ && counts_.size() > parity_count_ + 1; ++step) {
+      counts_.erase(
+          std::ranges::max_element(counts_, {}, [](const auto& entry) { return entry.second; }));
+    }
   }
 
   std::size_t GetDomainCount() const { return counts_.size(); }
@@ -28,21 +33,25 @@ class DiskSet {
     return std::accumulate(counts_.begin(), counts_.end(), 0.0,
                            [](double sum, const auto& entry) { return sum + entry.second; });
   }
-  // The part of the widest possible group that is not parity. It needs two domains.
+  // The part of the widest possible group that is not parity. It needs a domain for a member.
   double GetDataFraction() const {
-    const double member_count = std::min<std::size_t>(kMaxGroupMemberCount, counts_.size() - 1);
-    return member_count / (member_count + 1);
+    const double member_count = std::min(kMaxGroupMemberCount, counts_.size() - parity_count_);
+    return member_count / (member_count + parity_count_);
   }
-  // The same for a group that has spanned one more domain. In a small file, the member that leaves
-  // it has no other to share its new parity with.
-  double GetSplitDataFraction() const {
-    if (counts_.size() > kMaxGroupMemberCount) return GetDataFraction();
-    return counts_.size() / (counts_.size() + 2.0);
+  // The same for a group that has spanned `lost_count` more domains. In a small file, the members
+  // that leave it have no others to share their new parity with.
+  double GetSplitDataFraction(std::size_t lost_count) const {
+    const std::size_t width = counts_.size() - parity_count_;
+    if (width >= kMaxGroupMemberCount) return GetDataFraction();
+    const std::size_t member_count = width + lost_count;
+    return 1.0 * member_count /
+           (member_count + parity_count_ * DivideRoundingUp(member_count, width));
   }
   // In units of one disk's capacity.
   double GetDataCapacity() const { return CountDisks() * GetDataFraction(); }
 
  private:
+  std::size_t parity_count_;
   std::map<DomainId, std::size_t> counts_;
 };
 
@@ -70,9 +79,10 @@ struct ReserveLimits {
 // For equal disks in place of those that are larger than `offset`. Nullopt if they keep no reserve.
 std::optional<ReserveLimits> ComputeLimits(const ClusterView& view, std::uint64_t offset,
                                            std::size_t min_domain_count) {
-  DiskSet configured;  // All but the drained ones.
-  DiskSet used;        // Those that have their share of the data.
-  DiskSet present;     // Those that will have it once the pending rebuilds have ended.
+  const std::size_t parity_count = GetLossBudget(view);
+  DiskSet configured(parity_count);  // All but the drained ones.
+  DiskSet used(parity_count);        // Those that have their share of the data.
+  DiskSet present(parity_count);  // Those that will have it once the pending rebuilds have ended.
   const bool has_one_domain = view.CountDomains() == 1;  // Then parity protects each disk.
   for (const ServerInfo& server : view.servers) {
     if (IsCapacityAtMost(server, offset)) continue;
@@ -83,14 +93,17 @@ std::optional<ReserveLimits> ComputeLimits(const ClusterView& view, std::uint64_
     used.AddDisk(domain);
     if (!server.IsActing()) present.AddDisk(domain);
   }
-  if (configured.GetDomainCount() < min_domain_count || present.GetDomainCount() < 2)
+  if (configured.GetDomainCount() < min_domain_count || present.GetDomainCount() <= parity_count)
     return std::nullopt;
-  configured.RemoveLargestDomain();
+  configured.RemoveLargestDomains();
   const double data_capacity = configured.GetDataCapacity() * (1 - kMinFreeFractionAfterRebuild);
   const auto get_fraction = [&](const DiskSet& disks) {
-    const bool may_split_groups = disks.GetDomainCount() > configured.GetDomainCount();
+    const std::size_t lost_count =
+        disks.GetDomainCount() - std::min(disks.GetDomainCount(), configured.GetDomainCount());
     const double factor =
-        may_split_groups ? configured.GetSplitDataFraction() / configured.GetDataFraction() : 1;
+        lost_count != 0 ? configured.GetSplitDataFraction(std::min(lost_count, parity_count)) /
+                              configured.GetDataFraction()
+                        : 1;
     return data_capacity / disks.GetDataCapacity() * factor;
   };
   const double initial_fraction = get_fraction(used);
@@ -107,8 +120,9 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
                          double old_fraction, std::uint64_t capacity_bytes) {
   if (!view.has_failover || policy == ReservePolicy::kOff) return 1;
   const bool is_local = policy == ReservePolicy::kAuto && IsOnOneHost(view);
+  const std::size_t min_domain_count = GetLossBudget(view) + 2;  // One can be rebuilt.
   std::optional<ReserveLimits> slice =
-      ComputeLimits(view, 0, is_local ? kMinLocalDomainCount : kMinDomainCount);
+      ComputeLimits(view, 0, is_local ? kMinLocalDomainCount : min_domain_count);
   if (!slice) return 1;
   // Once the smaller disks are full, new files leave them out, and so do the rebuilds of those
   // files.
@@ -119,7 +133,7 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
       return IsCapacityAtMost(server, offset);
     };
     if (std::ranges::any_of(view.servers, is_smaller)) {
-      slice = ComputeLimits(view, offset, kMinDomainCount).value_or(*slice);
+      slice = ComputeLimits(view, offset, min_domain_count).value_or(*slice);
     }
     limits.initial_fraction += slice->initial_fraction / kSliceCount;
     limits.final_fraction += slice->final_fraction / kSliceCount;

@@ -8,7 +8,7 @@
 #include "meta/restore/skipped_files.h"
 #include "net/tcp_network.h"
 #include "protocol/file_list_cursor.h"
-#include "protocol/placement.h"
+#include "protocol/lost_domains.h"
 #include "protocol/shard_map.h"
 
 namespace stripeflow::meta {
@@ -108,11 +108,14 @@ Result<DiskState> ClassifyDisk(const RegisterRequest& request, const ServerRecor
 }
 
 Status CheckFileSurvives(const ClusterView& view, const ListedFile& file, ServerId server) {
+  std::vector<ServerId> lost_servers = {server};
   for (const ServerId id : file.layout.servers) {
     const ServerInfo* peer = view.FindServer(id);
-    if (peer == nullptr || IsLossCovered(view, file.layout, id, server)) continue;
+    if (peer == nullptr) continue;
     const bool lacks_file = peer->deferred_loss && peer->deferred_loss->AffectsFile(file.id);
     if (!LacksDisk(*peer) && !lacks_file) continue;
+    lost_servers.push_back(id);
+    if (IsLossCovered(view, file.layout, lost_servers)) continue;
     return MakeError(kMetaUnavailableError,
                      "the disk of server={} is empty or stale, and parity does not cover that "
                      "while server={} is down or lacks its data too. Bring either disk back, or "
@@ -126,11 +129,8 @@ Status CheckFileSurvives(const ClusterView& view, const ListedFile& file, Server
 Task<Status> CheckLossIsCovered(Operation& operation, ViewCache& views, ServerId server) {
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
   operation.Watch(kMembershipKey, view->revision);
-  const auto is_second_loss = [&](const ServerInfo& peer) {
-    return (LacksDisk(peer) || peer.deferred_loss) &&
-           !IsLossCoveredInAllFiles(*view, peer.id, server);
-  };
-  if (std::ranges::none_of(view->servers, is_second_loss)) co_return Status();
+  const auto is_lost = [](const ServerInfo& peer) { return LacksDisk(peer) || peer.deferred_loss; };
+  if (IsLossCoveredInAllFiles(*view, ListLostServers(*view, server, is_lost))) co_return Status();
   RangePager pager;
   for (FileListCursor cursor({.server = server}); cursor.has_more();) {
     SF_CO_ASSIGN_OR_RETURN(const FilePage page,

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/mix_bits.h"
+#include "protocol/lost_domains.h"
 #include "protocol/placement.h"
 #include "protocol/shard_map.h"
 
@@ -14,9 +15,9 @@ namespace {
 constexpr std::uint32_t kDefaultStripeSize = 64 * kKiB;
 constexpr std::uint32_t kDefaultStripeCount = 64;
 
-// A delegate; with parity also a holder, and another for when the first is slow.
-std::size_t GetSpareCount(Redundancy redundancy) {
-  return redundancy == Redundancy::kParity ? 3 : 1;
+// A delegate; with parity also the holders, and another for when one is slow.
+std::size_t GetSpareCount(const ClusterView& view) {
+  return view.settings.redundancy == Redundancy::kParity ? GetLossBudget(view) + 2 : 1;
 }
 
 // Consecutive files start one stripe width apart, so they overlap little. The step is coprime to
@@ -27,8 +28,9 @@ std::size_t GetStartIndex(FileId id, std::size_t stripe_count, std::size_t serve
   return id % server_count * step % server_count;
 }
 
-// Writes continue during the loss of a domain only if the server set has three.
-constexpr std::size_t kMinDomainCount = 3;
+// A write needs a domain for its data and for each parity, also after the losses that parity
+// covers.
+std::size_t GetMinDomainCount(const ClusterView& view) { return 2 * GetLossBudget(view) + 1; }
 
 // Keeps the servers that are short of space if the others have too few domains.
 void RemoveFullServers(const ClusterView& view, std::vector<ServerId>& servers) {
@@ -37,7 +39,7 @@ void RemoveFullServers(const ClusterView& view, std::vector<ServerId>& servers) 
   if (others.size() == servers.size()) return;
   const Placement placement(view, {.servers = servers, .redundancy = view.settings.redundancy});
   const std::size_t min_count =
-      view.settings.redundancy == Redundancy::kParity ? kMinDomainCount : 1;
+      view.settings.redundancy == Redundancy::kParity ? GetMinDomainCount(view) : 1;
   if (placement.CountDomains(others) >= std::min(min_count, placement.CountDomains(servers)))
     servers = std::move(others);
 }
@@ -47,7 +49,8 @@ void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candid
   std::set<DomainId> domains;
   for (const ServerId server : layout.servers) domains.insert(view.GetDomain(server));
   for (const ServerId server : candidates) {
-    if (domains.size() >= kMinDomainCount || layout.servers.size() == kMaxServerSetSize) break;
+    if (domains.size() >= GetMinDomainCount(view) || layout.servers.size() == kMaxServerSetSize)
+      break;
     if (domains.insert(view.GetDomain(server)).second) layout.servers.push_back(server);
   }
 }
@@ -61,9 +64,9 @@ bool MayBecomeUsable(const ServerInfo& server) {
 }
 
 // A layout is permanent, so it has room for the servers that may return. One that is not rebuilt
-// yet exposes the file to a second loss, and is added only if later writes may need its domain.
+// yet counts as a loss in the file, and is added only if later writes may need its domain.
 void AddAbsentSpares(const ClusterView& view, Layout& layout) {
-  const std::size_t max_size = layout.stripe_count + GetSpareCount(layout.redundancy);
+  const std::size_t max_size = layout.stripe_count + GetSpareCount(view);
   for (const ServerInfo& server : view.servers) {
     if (!MayBecomeUsable(server)) continue;
     // A truncate needs every spare, and would wait for this one without a limit.
@@ -72,7 +75,7 @@ void AddAbsentSpares(const ClusterView& view, Layout& layout) {
     const std::size_t domain_count = CountDomains(view, layout);
     layout.servers.push_back(server.id);
     const bool adds_missing_domain =
-        domain_count < kMinDomainCount && CountDomains(view, layout) > domain_count;
+        domain_count < GetMinDomainCount(view) && CountDomains(view, layout) > domain_count;
     const bool fills_spare = server.shard.is_rebuilt && layout.servers.size() <= max_size;
     if (!adds_missing_domain && !fills_spare) layout.servers.pop_back();
   }
@@ -90,9 +93,9 @@ Duration GetStartWaitDuration(const ClusterView& view) {
     (server.HasLiveDisk() ? live_servers : down_servers).push_back(server.id);
   }
   const Placement placement(view, layout);
-  if (placement.CountDomains(down_servers) > 1 &&
+  if (placement.CountDomains(down_servers) > GetLossBudget(view) &&
       (live_servers.size() <= down_servers.size() ||
-       placement.CountDomains(live_servers) < kMinDomainCount)) {
+       placement.CountDomains(live_servers) < GetMinDomainCount(view))) {
     return view.settings.GetLeaseDuration();
   }
   const auto may_be_starting = [&](ServerId id) { return !view.FindServer(id)->IsActing(); };
@@ -102,7 +105,7 @@ Duration GetStartWaitDuration(const ClusterView& view) {
 bool LacksDomainOfDownServer(const ClusterView& view, const Layout& layout) {
   if (!view.has_failover) return false;
   const std::size_t domain_count = CountDomains(view, layout);
-  if (domain_count >= kMinDomainCount) return false;
+  if (domain_count >= GetMinDomainCount(view)) return false;
   Layout wider_layout = layout;
   for (const ServerInfo& server : view.servers) {
     if (MayBecomeUsable(server) &&
@@ -122,7 +125,8 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
     if (server.HasLiveDisk() && !server.is_draining) usable.push_back(server.id);
   }
   RemoveFullServers(view, usable);
-  const std::size_t required_count = layout.redundancy == Redundancy::kParity ? 2 : 1;
+  const std::size_t required_count =
+      layout.redundancy == Redundancy::kParity ? GetLossBudget(view) + 1 : 1;
   if (usable.size() < required_count) {
     return MakeError(kMetaUnavailableError,
                      "a new file needs {} storage servers that are live and not draining, but the "
@@ -131,8 +135,8 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
   }
   layout.stripe_count = std::min(stripe_count != 0 ? stripe_count : kDefaultStripeCount,
                                  static_cast<std::uint32_t>(usable.size()));
-  const std::size_t set_size = std::min(
-      {layout.stripe_count + GetSpareCount(layout.redundancy), usable.size(), kMaxServerSetSize});
+  const std::size_t set_size =
+      std::min({layout.stripe_count + GetSpareCount(view), usable.size(), kMaxServerSetSize});
   const std::size_t start_index = GetStartIndex(id, layout.stripe_count, usable.size());
   usable = InterleaveDomains(view, std::move(usable));
   // clang 14 cannot compile the std::ranges::subrange that std::ranges::rotate returns.
@@ -146,11 +150,14 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
   if (layout.redundancy != Redundancy::kParity) return layout;
   const bool has_domains = view.CountDomains() != 1;
   if (has_domains) AddMissingDomains(view, std::span(usable).subspan(set_size), layout);
-  if (has_domains && IsWithinOneDomain(view, layout)) {
+  if (has_domains && HasTooFewDomains(view, layout)) {
+    std::set<std::string> names;
+    for (const ServerId server : layout.servers)
+      names.insert(fmt::format("\"{}\"", view.FindServer(server)->domain.name));
     return MakeError(kMetaUnavailableError,
-                     "a new file needs 2 failure domains, but only \"{}\" has servers that are "
+                     "a new file needs {} failure domains, but only {} {} servers that are "
                      "live and not draining",
-                     view.FindServer(usable[0])->domain.name);
+                     required_count, fmt::join(names, " and "), names.size() == 1 ? "has" : "have");
   }
   AddAbsentSpares(view, layout);
   return layout;

@@ -9,6 +9,7 @@
 #include "meta/restore/generation.h"
 #include "meta/restore/membership_snapshot.h"
 #include "meta/restore/skipped_files.h"
+#include "protocol/lost_domains.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -104,12 +105,13 @@ ReportSurvey SurveyReports(const MembershipSnapshot& snapshot, const ReporterMap
 }
 
 // The reports of one domain never are: its disks may have been replaced, which only another
-// domain's snapshot shows. Beside two lost domains, a missing one may be the only one that has
+// domain's snapshot shows. Beside too many lost domains, a missing one may be the only one that has
 // saved a failover.
-bool AreReportsSufficient(const ReportSurvey& survey, Redundancy redundancy) {
+bool AreReportsSufficient(const ReportSurvey& survey, const ClusterView& view) {
+  const std::size_t budget = GetLossBudget(view);
   const bool is_covered =
-      redundancy == Redundancy::kNone || (survey.missing_domains.size() == 1 &&
-                                          survey.incomplete_domains.size() < kFailoverWitnessCount);
+      view.settings.redundancy == Redundancy::kNone ||
+      (survey.missing_domains.size() <= budget && survey.incomplete_domains.size() <= budget + 1);
   const std::size_t reported_count = survey.reported_domains.size();
   return survey.missing_servers.empty() ||
          (is_covered && reported_count > 1 && 2 * reported_count >= survey.domains.size());
@@ -117,13 +119,14 @@ bool AreReportsSufficient(const ReportSurvey& survey, Redundancy redundancy) {
 
 // Whether all snapshots may be lost that an acting owner of `shard` has waited for. It takes no
 // writes with fewer than two other domains.
-bool MayHideFailover(const ReportSurvey& survey, ServerId shard) {
+bool MayHideFailover(const ReportSurvey& survey, const ClusterView& view, ServerId shard) {
   const auto count_others = [&](const std::set<std::string>& domains) {
     return domains.size() - domains.count(survey.server_domains.at(shard));
   };
   if (!survey.server_domains.contains(shard)) return false;
   return count_others(survey.incomplete_domains) >=
-         std::clamp<std::size_t>(count_others(survey.needed_domains), 2, kFailoverWitnessCount);
+         std::max<std::size_t>(GetFailoverWitnessCount(view, count_others(survey.needed_domains)),
+                               2);
 }
 
 // The disk may lack events that only the lost etcd had, and the writes of a failover that no report
@@ -250,7 +253,8 @@ Task<Result<EmptyReply>> RestoreManager::CheckSnapshotsSaved(WaitForSnapshotsReq
   // Each of two domains has a reporter.
   if (domain_count == 2 && unsaved_domains.size() == 1 && !awaits_live_server)
     co_return EmptyReply();
-  if (pending_servers.empty() || saved_domains.size() > (has_parity ? 1 : domain_count / 2)) {
+  if (pending_servers.empty() ||
+      saved_domains.size() > (has_parity ? GetLossBudget(*view) : domain_count / 2)) {
     co_return EmptyReply();
   }
   co_return MakeError(kMetaUnavailableError, "server={} has not saved the view of revision={}",
@@ -308,14 +312,13 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
                            co_await ReadMembershipSnapshot(runner_.store(), views_));
     snapshot = MergeSnapshots(backup, std::move(snapshot));
     const ReportSurvey survey = SurveyReports(snapshot, reporters);
-    if (!AreReportsSufficient(survey, views_.settings().redundancy))
-      co_return survey.missing_servers;
+    if (!AreReportsSufficient(survey, views_.cached_view())) co_return survey.missing_servers;
     SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore));
     SF_CO_RETURN_IF_ERROR(co_await FindRestoredFiles(operation, snapshot));
     for (SnapshotEntry& entry : snapshot.entries) {
       ShardState& shard = entry.shard.state;
       if (views_.cached_view().has_failover && shard.acting_owner == kNoServer && !shard.is_rebuilt)
-        shard.has_returned |= MayHideFailover(survey, entry.id);
+        shard.has_returned |= MayHideFailover(survey, views_.cached_view(), entry.id);
       // Without a reported snapshot, the repair of the replacement may have ended long ago.
       if (snapshot.revision != 0 && reporters.contains(entry.id))
         AddReplacement(entry, reporters.at(entry.id), snapshot.skipped_files);

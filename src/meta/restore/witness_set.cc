@@ -1,5 +1,7 @@
 #include "meta/restore/witness_set.h"
 
+#include "protocol/lost_domains.h"
+
 #include <map>
 
 namespace stripeflow::meta {
@@ -55,11 +57,14 @@ std::vector<Servers> ListCandidatesByDomain(const ClusterView& view) {
 
 WitnessSet SelectWitnesses(const ClusterView& view) {
   const std::vector<Servers> domains = ListCandidatesByDomain(view);
+  if (domains.empty()) return {};
+  // A majority must remain after the loss of this many domains.
+  const std::size_t loss_count = std::min(GetLossBudget(view), (domains.size() - 1) / 2);
   WitnessSet members;
   std::size_t valid_count = 0;
   // Each round takes one server from each domain, so no domain has more than `round` members.
   for (std::size_t round = 1; round <= kMaxWitnessCount; ++round) {
-    const std::size_t min_count = domains.size() >= kMinDomainCount ? 2 * round + 1 : 2 * round;
+    const std::size_t min_count = loss_count != 0 ? 2 * loss_count * round + 1 : 2 * round;
     for (const Servers& domain : domains) {
       if (domain.size() < round || members.size() == kMaxWitnessCount) continue;
       members.push_back(domain[round - 1]->id);

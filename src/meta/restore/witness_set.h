@@ -26,8 +26,9 @@ bool HoldsForMajority(const WitnessSet& members, Predicate predicate) {
   return 2 * std::ranges::count_if(members, predicate) > std::ssize(members);
 }
 
-// Selects servers of `view`, live ones if they span three failure domains. The loss of one of three
-// or more domains leaves a majority of the result, and neither of two domains is a majority.
+// Selects servers of `view`, live ones if they span three failure domains. A loss that parity
+// covers leaves a majority of the result if it leaves most of its domains, and neither of two
+// domains is a majority.
 WitnessSet SelectWitnesses(const ClusterView& view);
 
 }  // namespace stripeflow::meta

@@ -86,14 +86,14 @@ Task<Result<std::optional<FileId>>> Regrouper::FindSingleDomainFile() {
     SF_CO_ASSIGN_OR_RETURN(
         const FilePage page,
         co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout));
-    if (!page.files.empty() && IsWithinOneDomain(view(), page.files.front().layout)) {
+    if (!page.files.empty() && HasTooFewDomains(view(), page.files.front().layout)) {
       co_return single_domain_file_;
     }
   }
   for (FileCursor cursor(context_); cursor.has_more();) {
     SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
     for (const ListedFile& file : files) {
-      if (IsWithinOneDomain(view(), file.layout)) co_return std::optional(file.id);
+      if (HasTooFewDomains(view(), file.layout)) co_return std::optional(file.id);
     }
   }
   co_return std::optional<FileId>();

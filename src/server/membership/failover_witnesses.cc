@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/lost_domains.h"
 #include "protocol/meta_restore_messages.h"
 #include "redundancy/peers/peer_table.h"
 
@@ -9,7 +10,7 @@ namespace stripeflow {
 namespace {
 
 // More than are needed, so that a slow disk does not delay the failover.
-constexpr std::size_t kConcurrentCallCount = 2 * kFailoverWitnessCount;
+constexpr std::size_t kConcurrentCallCount = 6;
 constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
@@ -50,7 +51,10 @@ Task<Status> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Member
         calls.Spawn(call_peer(peer.id, domain));
       }
     }
-    if (saved_domains.size() >= std::min(kFailoverWitnessCount, domains.size())) co_return Status();
+    // A restore presumes that a shard which has taken writes has two witnesses.
+    const std::size_t required_count = std::max(GetFailoverWitnessCount(view, domains.size()),
+                                                std::min<std::size_t>(live_domains.size(), 2));
+    if (saved_domains.size() >= required_count) co_return Status();
     // The host's own domain is all that an isolated owner reaches.
     if (loop.Now() >= isolation_time && saved_domains.size() <= 1 && live_domains.size() > 2) {
       co_return MakeError(kShardMovedError, "server={} cannot reach the other domains",

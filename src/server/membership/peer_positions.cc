@@ -5,9 +5,9 @@
 #include <set>
 
 #include "protocol/cluster_domains.h"
-#include "protocol/commit_messages.h"
 #include "protocol/file_list_cursor.h"
 #include "protocol/log_position_messages.h"
+#include "protocol/lost_domains.h"
 #include "protocol/placement.h"
 #include "protocol/relay_messages.h"
 
@@ -23,8 +23,6 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kRelayInterval = 1s;
 constexpr Duration kFileComparisonInterval = 5s;
 constexpr std::size_t kConcurrentQueryCount = 128;
-// A commit record is in this server's domain, in these, and in at least one more.
-constexpr std::size_t kMaxSkippedDomainCount = kCommitDomainCount - 2;
 // In a larger cluster, the other servers get the view only with their next heartbeat.
 constexpr std::size_t kMaxAnnouncedServerCount = 8;
 
@@ -101,7 +99,8 @@ class PositionQuery {
     std::set<DomainId> skipped;
     for (const ServerId peer : peers) skipped.insert(domains.GetDomain(peer));
     skipped.erase(domains.GetDomain(options_.server_id));
-    return skipped.size() <= kMaxSkippedDomainCount;
+    // A commit record is in at least one domain beside these and this server's.
+    return skipped.size() <= GetLossBudget(registration_.view);
   }
 
   // A commit record stays within the server set of its file. An empty peer may wait for this start,

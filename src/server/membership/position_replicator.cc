@@ -4,11 +4,11 @@
 
 #include "protocol/cluster_domains.h"
 #include "protocol/commit_messages.h"
+#include "protocol/lost_domains.h"
 
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kCopyCount = kCommitDomainCount - 1;
 constexpr std::size_t kMaxIdleChannelCount = 8;
 // Without an answer for this long, another peer gets the position too. It doubles for each further
 // one, since all disks may be busy.
@@ -25,6 +25,7 @@ PositionReplicator::PositionReplicator(EventLoop& loop, Network& network,
     : loop_(loop),
       membership_(membership),
       server_id_(options.server_id),
+      copy_count_(GetLossBudget(membership.view()) + 1),
       on_progress_(std::move(on_progress)),
       requested_position_(initial_position),
       replicated_position_(initial_position),
@@ -66,7 +67,7 @@ Task<> PositionReplicator::ReplicatePositions() {
   while (true) {
     while (replicated_position_ >= requested_position_) co_await changed_.Wait();
     TimePoint wake_time = StartRequests();
-    if (peer_domain_count_ < kCopyCount && single_copy_position_ < requested_position_) {
+    if (peer_domain_count_ < copy_count_ && single_copy_position_ < requested_position_) {
       TimePoint silence_time = TimePoint::min();
       for (const Peer& peer : peers_) {
         const auto sent = send_times_.find(peer.id);
@@ -90,7 +91,7 @@ TimePoint PositionReplicator::StartRequests() {
   std::set<DomainId> domains;
   Duration hedge_delay = kMinHedgeDelay;
   for (const Peer& peer : peers_) {
-    if (domains.size() == kCopyCount) break;
+    if (domains.size() == copy_count_) break;
     if (domains.contains(peer.domain)) continue;
     if (stored_positions_[peer.domain] < requested_position_) {
       if (!send_times_.contains(peer.id)) {
@@ -144,8 +145,8 @@ void PositionReplicator::RecordCopy(DomainId domain, LogPosition position) {
   for (const auto& entry : stored_positions_) positions.push_back(entry.second);
   std::ranges::sort(positions, std::greater());
   single_copy_position_ = std::max(single_copy_position_, position);
-  if (positions.size() >= kCopyCount)
-    replicated_position_ = std::max(replicated_position_, positions[kCopyCount - 1]);
+  if (positions.size() >= copy_count_)
+    replicated_position_ = std::max(replicated_position_, positions[copy_count_ - 1]);
   on_progress_();
 }
 

@@ -17,7 +17,7 @@ class PositionReplicator {
 
   void RequestPosition(LogPosition position);
   void NoteViewChange();
-  // With this server's own, kCommitDomainCount domains have it.
+  // With this server's own, as many domains have it as have a commit record.
   LogPosition replicated_position() const { return replicated_position_; }
   // Another domain has it. With only one other domain it also rises while that is silent, so that
   // one domain blocks no other.
@@ -40,6 +40,7 @@ class PositionReplicator {
   EventLoop& loop_;
   const Membership& membership_;
   const ServerId server_id_;
+  const std::size_t copy_count_;
   Callback on_progress_;
   LogPosition requested_position_;
   LogPosition replicated_position_;

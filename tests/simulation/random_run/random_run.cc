@@ -166,7 +166,7 @@ class RandomRun {
     const Result<FilePage> page =
         cluster_.Run(ChooseClient().meta().Call(ListFilesRequest(), TimePoint::max()));
     return page.ok() && std::ranges::any_of(page->files, [&](const ListedFile& file) {
-             return IsWithinOneDomain(view, file.layout);
+             return HasTooFewDomains(view, file.layout);
            });
   }
 

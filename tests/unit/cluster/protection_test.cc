@@ -41,5 +41,24 @@ TEST(ProtectionTest, HostsWithOneNameAndSeveralDisksAreExposed) {
               testing::HasSubstr("2 IP addresses all have the failure domain localhost"));
 }
 
+TEST(ProtectionTest, EachUnhealthyDomainUsesUpOneToleratedLoss) {
+  ClusterSnapshot snapshot{
+      .view = {.settings = {.parity_count = 2}, .are_domains_protected = true}};
+  for (ServerId id = 0; id < 10; ++id) {
+    const std::string name = fmt::format("host-{}", id % 5);
+    const ServerInfo info{.id = id, .is_live = true, .domain = {name, name}, .domain_id = id % 5};
+    snapshot.view.servers.push_back(info);
+    snapshot.servers.push_back({info, ServerStatus{.state = ServerState::kHealthy}});
+  }
+  EXPECT_EQ(AssessProtection(snapshot).tolerated_loss_count, 2);
+  snapshot.servers[0].info.shard.acting_owner = 1;
+  snapshot.servers[5].status->state = ServerState::kRebuilding;
+  EXPECT_EQ(AssessProtection(snapshot).tolerated_loss_count, 1);
+  EXPECT_EQ(AssessProtection(snapshot).exposure, "");
+  snapshot.servers[7].status->state = ServerState::kCatchingUp;
+  EXPECT_EQ(AssessProtection(snapshot).tolerated_loss_count, 0);
+  EXPECT_EQ(AssessProtection(snapshot).exposure, "server 7 is catching-up");
+}
+
 }  // namespace
 }  // namespace stripeflow

@@ -64,5 +64,17 @@ TEST(PlacementTest, InvalidParametersAreRefused) {
             kMetaUnavailableError);
 }
 
+TEST(PlacementTest, TwoParitiesNeedThreeDomainsAndPreferFive) {
+  ClusterView view = MakeView(24);
+  view.settings.parity_count = 2;
+  for (ServerInfo& server : view.servers) server.domain_id = server.id % 6;
+  std::set<DomainId> domains;
+  const Layout layout = *ChooseLayout(view, 7, 0, 1);
+  for (const ServerId server : layout.servers) domains.insert(view.GetDomain(server));
+  EXPECT_EQ(domains.size(), 5);
+  for (ServerInfo& server : view.servers) server.domain_id = server.id % 2;
+  EXPECT_EQ(ChooseLayout(view, 7, 0, 0).status().code(), kMetaUnavailableError);
+}
+
 }  // namespace
 }  // namespace stripeflow::meta

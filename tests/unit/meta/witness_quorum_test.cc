@@ -226,5 +226,21 @@ TEST(WitnessSetTest, NoFailureDomainDecidesAlone) {
   }
 }
 
+TEST(WitnessSetTest, WithTwoParitiesAMajorityOutlivesAnyTwoOfFiveOrMoreDomains) {
+  for (const DomainId domain_count : {5, 6, 7, 20}) {
+    ClusterView view{.settings = {.parity_count = 2}};
+    for (ServerId id = 0; id < 4 * domain_count; ++id)
+      view.servers.push_back({.id = id, .is_live = true, .domain_id = id % domain_count});
+    const WitnessSet members = SelectWitnesses(view);
+    for (DomainId first = 0; first < domain_count; ++first) {
+      for (DomainId second = 0; second < first; ++second) {
+        EXPECT_TRUE(HoldsForMajority(members, [&](ServerId id) {
+          return view.GetDomain(id) != first && view.GetDomain(id) != second;
+        })) << domain_count;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow::meta

@@ -1,5 +1,7 @@
 #include "protocol/lost_domains.h"
 
+#include "protocol/shard_map.h"
+
 #include <gtest/gtest.h>
 
 namespace stripeflow {
@@ -33,6 +35,21 @@ TEST(LostDomainsTest, EachDiskCountsInAFileWithinOneDomain) {
   EXPECT_TRUE(IsLossCoveredInAllFiles(view, lost));
   view.servers[5].has_single_domain_file = true;
   EXPECT_FALSE(IsLossCoveredInAllFiles(view, lost));
+}
+
+TEST(LostDomainsTest, ShardsOfParityCountDomainsFailOver) {
+  for (const std::uint8_t parity_count : {1, 2}) {
+    ClusterView view = MakeView(12, 6);
+    view.settings.parity_count = parity_count;
+    for (ServerId id = 0; id < parity_count; ++id) {
+      EXPECT_TRUE(CanFailOver(view, id));
+      view.servers[id].shard.acting_owner = 5;
+    }
+    EXPECT_TRUE(CanFailOver(view, 6));
+    EXPECT_FALSE(CanFailOver(view, 4));
+    view.servers[0].shard.is_rebuilt = true;
+    EXPECT_TRUE(CanFailOver(view, 4));
+  }
 }
 
 }  // namespace

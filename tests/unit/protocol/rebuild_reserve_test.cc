@@ -63,5 +63,19 @@ TEST(RebuildReserveTest, IsReleasedAsTheRebuildUsesItAndKeptAgainAfterADrain) {
   EXPECT_DOUBLE_EQ(GetDefaultFraction(view), GetDefaultFraction(MakeView(4, 4)));
 }
 
+TEST(RebuildReserveTest, TwoParitiesKeepRoomForTwoDomainsUntilBothAreRebuilt) {
+  ClusterView view = MakeView(64, 64);
+  view.settings.parity_count = 2;
+  EXPECT_DOUBLE_EQ(GetDefaultFraction(view), kMargin * 62 / 64);
+  view.servers[0].shard = {.acting_owner = 2, .is_rebuilt = true};
+  EXPECT_DOUBLE_EQ(GetDefaultFraction(view), kMargin * 62 / 63);
+  view.servers[1].shard = {.acting_owner = 2, .is_rebuilt = true};
+  EXPECT_DOUBLE_EQ(GetDefaultFraction(view), kMargin);
+  // Three survivors store each byte three times, instead of 5/3 times.
+  view = MakeView(5, 5);
+  view.settings.parity_count = 2;
+  EXPECT_DOUBLE_EQ(GetDefaultFraction(view), kMargin / 3);
+}
+
 }  // namespace
 }  // namespace stripeflow
