@@ -9,6 +9,7 @@
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
 #include "net/threaded_tcp_network.h"
+#include "protocol/guarantee_messages.h"
 #include "protocol/lost_domains.h"
 #include "protocol/process_identity.h"
 #include "protocol/shard_map.h"
@@ -55,6 +56,12 @@ class ServerCommand : public Command {
         {{"auto", ReservePolicy::kAuto}, {"on", ReservePolicy::kOn}, {"off", ReservePolicy::kOff}},
         "Whether to keep space for the rebuild of a lost failure domain; auto does "
         "unless the cluster is on one host and has fewer than 16 domains");
+    options
+        .AddDuration("failover-timeout", server_options_.failover_timeout,
+                     "Silence after which the others take over; above half of the lease "
+                     "duration, they wait for the lease (default: 3/10 of it, at least 3s)",
+                     kMinFailoverTimeout)
+        .default_text.clear();
     monitoring_.Define(options);
     options.AddSize("pool-size", server_options_.flows.write_pool_size, "Memory for write buffers");
     options.AddSize("cache-size", store_options_.read_cache_size,

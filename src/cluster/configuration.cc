@@ -8,6 +8,7 @@
 #include "meta/cluster_settings.h"
 #include "net/credentials.h"
 #include "net/socket_address.h"
+#include "protocol/guarantee_messages.h"
 #include "server/server_options.h"
 #include "store/space/segment_table.h"
 
@@ -84,6 +85,9 @@ void ProcessSettings::DefineOptions(OptionSet& options) {
              "Whether the others take over from a lost server (default: on)",
              MakeChoiceParser({"on", "off"}), std::identity());
   add_duration("rebuild-delay", "Time from a failover until the rebuild (default: 10min)");
+  AddSetting(options, server, "failover-timeout", "DURATION",
+             "Silence after which a server fails over; see \"server --help\"", ParseDuration,
+             FormatExactDuration);
   add_size(server, "capacity", "Size limit of each server's data");
   AddSetting(options, server, "rebuild-reserve", "auto|on|off",
              "Whether servers keep space for a rebuild; see \"server --help\"",
@@ -103,6 +107,10 @@ Status ProcessSettings::ValidateServerValues(const std::string& chunk_size,
     SF_ASSIGN_OR_RETURN(store.chunk_size, ParseSize(chunk_size));
   }
   for (const auto& [key, text] : server) {
+    if (key == "failover_timeout" && *ParseDuration(text) < kMinFailoverTimeout) {
+      return MakeError(EINVAL, "failover_timeout={} is below {}", text,
+                       FormatExactDuration(kMinFailoverTimeout));
+    }
     if (key == "capacity") store.capacity = *ParseSize(text);
     if (key == "pool_size") flows.write_pool_size = *ParseSize(text);
     if (key == "cache_size") flows.read_pool_size = *ParseSize(text) / 2;

@@ -96,7 +96,9 @@ class RunningService final : public MetaService {
         event_compactor_(runner_, options.max_event_count),
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
-        membership_(control_runner_, views_, events_, guard_, options.rebuild_delay),
+        membership_(control_runner_, views_, events_, guard_,
+                    GuaranteeRevoker(control_runner_, network, {.secret = options.cluster_key}),
+                    options.rebuild_delay),
         restores_(runner_, views_, guard_),
         witnesses_(runner_, views_, guard_, *exchange_),
         locks_(runner_, space_),
@@ -179,6 +181,7 @@ class RunningService final : public MetaService {
 
   void RouteMembershipCalls() {
     RouteControlOperation<ShutDownRequest>("shut_down", ShutDownServer);
+    RouteControlOperation<SetGuarantorsRequest>("set_guarantors", SetGuarantors);
     RouteOperation<SetDrainingRequest>("set_draining",
                                        std::bind_front(SetDraining, std::ref(views_)));
     RouteOperation<UpdateDomainRequest>("update_domain",

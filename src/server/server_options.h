@@ -71,6 +71,8 @@ struct ServerOptions {
   bool queries_peer_positions = true;
   // Only reported in ServerStatus; the endpoint itself is a MetricsEndpoint.
   std::string metrics_address;
+  // The silence after which the shard may fail over; see ShortLease. Zero selects the default.
+  Duration failover_timeout{};
   // Further connections are closed at once.
   std::size_t max_session_count = 65536;
   // A connection is closed after this long without progress in the middle of a frame.

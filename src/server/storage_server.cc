@@ -10,10 +10,12 @@
 #include "server/health/return_delay.h"
 #include "server/membership/acting_owners.h"
 #include "server/membership/failover_witnesses.h"
+#include "server/membership/guarantor.h"
 #include "server/membership/peer_position_table.h"
 #include "server/membership/peer_positions.h"
 #include "server/membership/position_publisher.h"
 #include "server/membership/registration.h"
+#include "server/membership/short_lease.h"
 #include "server/membership/snapshot_keeper.h"
 
 namespace stripeflow {
@@ -58,6 +60,7 @@ class StorageServer::Implementation {
     if (data_path_ && status.ok()) data_path_->PrepareShutdown();
     data_path_.reset();
     publisher_.reset();
+    short_lease_.reset();
     deletion_relay_.reset();
     if (events_) events_->Stop();
     co_await acting_owners_.Stop();
@@ -119,6 +122,7 @@ class StorageServer::Implementation {
     reporter.CancelAll();
     Join(registration);
     SF_CO_RETURN_IF_ERROR(co_await membership_->RenewLease());
+    short_lease_.emplace(*meta_, network_, *membership_, options_, incarnation_);
     tasks_.Spawn(OpenDataPath(registration), [this](Status status) {
       if (!status.ok()) End(std::move(status));
     });
@@ -167,6 +171,8 @@ class StorageServer::Implementation {
 
   void Join(const RegisterReply& registration) {
     incarnation_ = registration.incarnation;
+    guarantor_.emplace(loop_, *service_, ServerIncarnation{options_.server_id, incarnation_},
+                       registration.view.settings.GetLeaseDuration());
     FileEventApplier::Options event_options{
         .server_id = options_.server_id,
         .applied_revision =
@@ -206,6 +212,7 @@ class StorageServer::Implementation {
     health_->UpdateView(view);
     if (snapshots_) snapshots_->NoteView(view);
     if (publisher_) publisher_->NoteViewChange();
+    if (short_lease_) short_lease_->NoteViewChange();
     if (data_path_) data_path_->UpdatePeers(view);
     if (!options_.IsActing()) return acting_owners_.UpdateView(view, *service_);
     const ServerInfo* self = view.FindServer(options_.server_id);
@@ -349,6 +356,8 @@ class StorageServer::Implementation {
   std::optional<SnapshotKeeper> snapshots_;
   std::optional<FileEventApplier> events_;
   std::optional<Membership> membership_;
+  std::optional<ShortLease> short_lease_;
+  std::optional<Guarantor> guarantor_;
   std::optional<PositionPublisher> publisher_;
   std::optional<DeletionRelay> deletion_relay_;
   PeerPositionTable peer_positions_{store_, options_.server_id};

@@ -8,6 +8,7 @@
 #include "protocol/data_messages.h"
 #include "protocol/fence_messages.h"
 #include "protocol/format_messages.h"
+#include "protocol/guarantee_messages.h"
 #include "protocol/log_position_messages.h"
 #include "protocol/mark_messages.h"
 #include "protocol/meta_append_messages.h"
@@ -49,27 +50,26 @@ using ServerRequests = std::tuple<
     MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
     AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest,
     ReleaseBufferedVersionRequest, FenceChangesRequest, StartRebuildRequest, SaveSnapshotRequest,
-    GetSupportedFormatsRequest>;
+    GetSupportedFormatsRequest, GuaranteeRequest, RevokeGuaranteeRequest>;
 
 // Every message that a metadata service accepts.
-using MetaRequests =
-    std::tuple<LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RenameRequest,
-               ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest, ReadDirectoryRequest,
-               ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest,
-               ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest,
-               CloseSessionRequest, ListSilentSessionsRequest, SetLockRequest, TestLockRequest,
-               GetClusterViewRequest, RegisterRequest, GetFileEventsRequest, HeartbeatRequest,
-               ShutDownRequest, SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest,
-               DeleteUnknownFileRequest, AcceptRestoreRequest, GetMembershipSnapshotRequest,
-               ReportMembershipRequest, WaitForSnapshotsRequest, ReleaseRetainedFilesRequest,
-               GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest,
-               FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
-               ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
-               ApplyStagedReplacementsRequest, StageReplacementRequest, ReportUnreachableRequest,
-               PublishPositionRequest, ExchangeEtcdPositionRequest, UpdateWitnessesRequest,
-               AllowUnlistedCopiesRequest, GetRequestEpochRequest, TruncateStateRequest,
-               AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest,
-               GetSupportedFormatsRequest, GetActiveFormatRequest, ActivateFormatRequest>;
+using MetaRequests = std::tuple<
+    LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RenameRequest,
+    ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest, ReadDirectoryRequest,
+    ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest,
+    ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
+    ListSilentSessionsRequest, SetLockRequest, TestLockRequest, GetClusterViewRequest,
+    RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
+    ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest, AcceptRestoreRequest,
+    GetMembershipSnapshotRequest, ReportMembershipRequest, WaitForSnapshotsRequest,
+    ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
+    ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
+    ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
+    ApplyStagedReplacementsRequest, StageReplacementRequest, ReportUnreachableRequest,
+    PublishPositionRequest, ExchangeEtcdPositionRequest, UpdateWitnessesRequest,
+    AllowUnlistedCopiesRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest,
+    RecordAppendVersionsRequest, FindLaterAppendRequest, GetSupportedFormatsRequest,
+    GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -29,7 +29,8 @@ void EndProcess(const Daemon& daemon, int signal) {
 }  // namespace
 
 TestCluster::TestCluster(const Arguments& up_arguments) : directory_(root_.GetPath("cluster")) {
-  Arguments arguments = {"--capacity", "1GiB"};
+  // On a loaded machine, a process may get no CPU time for as long as the default failover timeout.
+  Arguments arguments = {"--capacity", "1GiB", "--failover-timeout", "1h"};
   arguments.insert(arguments.end(), up_arguments.begin(), up_arguments.end());
   Up(arguments);
 }

@@ -1,5 +1,7 @@
 #include "meta/membership/lease_tracker.h"
 
+#include "protocol/guarantee_messages.h"
+
 namespace stripeflow::meta {
 namespace {
 
@@ -34,8 +36,7 @@ Duration LeaseTracker::GetIdleTime(const std::string& key) const {
 }
 
 bool LeaseTracker::IsExpired(const std::string& key) const {
-  // The margin allows for clocks that run at different rates.
-  return GetIdleTime(key) > lease_duration_ + lease_duration_ / 10;
+  return GetIdleTime(key) > AddClockMargin(lease_duration_);
 }
 
 bool LeaseTracker::IsBeingRenewed(const std::string& key) const {

@@ -10,6 +10,7 @@
 #include "meta/restore/awaited_servers.h"
 #include "meta/restore/skipped_files.h"
 #include "protocol/file_list_cursor.h"
+#include "protocol/shard_map.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -124,11 +125,12 @@ Task<Result<bool>> WriteDownState(Operation& operation, ServerId id, Revision le
 }  // namespace
 
 Membership::Membership(OperationRunner& runner, ViewCache& views, EventLog& events,
-                       RollbackGuard& guard, Duration rebuild_delay)
+                       RollbackGuard& guard, GuaranteeRevoker revoker, Duration rebuild_delay)
     : runner_(runner),
       views_(views),
       events_(events),
       guard_(guard),
+      revoker_(revoker),
       rebuild_timer_(runner.loop(), rebuild_delay),
       tracker_(runner.loop(), views.settings().GetLeaseDuration()) {}
 
@@ -249,6 +251,7 @@ Task<Status> Membership::CheckLeases() {
   std::vector<Task<Status>> updates;
   std::vector<Task<Status>> expiries;
   std::vector<Renewal> late_renewals;
+  std::vector<Renewal> silent_renewals;
   for (const KeyValue& lease : leases.entries) {
     const ServerInfo* server =
         view->FindServer(static_cast<ServerId>(kServerLeases.ParseId(lease.key)));
@@ -259,17 +262,39 @@ Task<Status> Membership::CheckLeases() {
     const Duration idle_time = tracker_.GetIdleTime(lease.key);
     if (tracker_.IsExpired(lease.key)) {
       expiries.push_back(MarkDown(renewal, /*is_expired=*/true));
-    } else if (server->is_live && idle_time > kLivenessTimeout) {
+      continue;
+    }
+    if (idle_time > kMinFailoverTimeout && (server->IsActing() || CanFailOver(*view, server->id)))
+      silent_renewals.push_back(renewal);
+    if (server->is_live && idle_time > kLivenessTimeout) {
       updates.push_back(MarkDown(renewal, /*is_expired=*/false));
     } else if (server->is_live && idle_time > kCommonFailureTimeout) {
       late_renewals.push_back(renewal);
     }
   }
+  const std::vector<Renewal> revoked =
+      co_await RevokeShortLeases(*view, std::move(silent_renewals));
+  for (const Renewal& renewal : revoked) expiries.push_back(MarkDown(renewal, /*is_expired=*/true));
   if (expiries.empty()) late_renewals.clear();
   for (const Renewal& renewal : late_renewals)
     updates.push_back(MarkDown(renewal, /*is_expired=*/false));
   SF_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(std::move(updates)));
   co_return co_await WhenAllSucceed(std::move(expiries));
+}
+
+Task<std::vector<Membership::Renewal>> Membership::RevokeShortLeases(const ClusterView& view,
+                                                                     std::vector<Renewal> silent) {
+  std::vector<Renewal> revoked;
+  // An etcd that has lost changes may name earlier guarantors.
+  if (silent.empty() || !guard_.CheckConfirmed().ok()) co_return revoked;
+  const auto revoke = [&](std::size_t index) -> Task<> {
+    const ServerId id = silent[index].server;
+    const bool is_revoked = co_await revoker_.RevokeGuarantees(
+        view, *view.FindServer(id), tracker_.GetIdleTime(kServerLeases.GetKey(id)));
+    if (is_revoked) revoked.push_back(silent[index]);
+  };
+  co_await ForEachConcurrently(silent.size(), silent.size(), revoke);
+  co_return revoked;
 }
 
 Task<Status> Membership::StartRebuild(ServerId id) {
@@ -374,6 +399,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   operation.Delete(kShards.GetKey(request.server));
   operation.Delete(kAbsences.GetKey(request.server));
   operation.Delete(kServerLeases.GetKey(request.server));
+  operation.Delete(kGuarantors.GetKey(request.server));
   operation.Delete(kLogPositions.GetKey(request.server));
   operation.Delete(kPositionPeers.GetKey(request.server));
   operation.Delete(kUnfitServers.GetKey(request.server));

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "meta/events/event_log.h"
+#include "meta/membership/guarantees.h"
 #include "meta/membership/lease_tracker.h"
 #include "meta/membership/rebuild_timer.h"
 #include "meta/membership/view_cache.h"
@@ -14,7 +15,7 @@ namespace stripeflow::meta {
 class Membership {
  public:
   Membership(OperationRunner& runner, ViewCache& views, EventLog& events, RollbackGuard& guard,
-             Duration rebuild_delay);
+             GuaranteeRevoker revoker, Duration rebuild_delay);
 
   Task<Result<RegisterReply>> Register(RegisterRequest request);
   // `connection_id` identifies the connection on which the request arrived.
@@ -36,6 +37,9 @@ class Membership {
   Task<Result<HeartbeatReply>> TryHeartbeat(Operation& operation, const HeartbeatRequest& request);
   // Heartbeats that start together share their transactions.
   Task<> WaitForHeartbeatRound();
+  // Returns those of the `silent` leases that no guarantor extends any more.
+  Task<std::vector<Renewal>> RevokeShortLeases(const ClusterView& view,
+                                               std::vector<Renewal> silent);
   Task<Status> StartRebuild(ServerId id);
   // Does nothing if the server has renewed its lease since `renewal`.
   Task<Status> MarkDown(Renewal renewal, bool is_expired);
@@ -44,6 +48,7 @@ class Membership {
   ViewCache& views_;
   EventLog& events_;
   RollbackGuard& guard_;
+  GuaranteeRevoker revoker_;
   RebuildTimer rebuild_timer_;
   LeaseTracker tracker_;
   TimePoint round_time_;  // Of the latest round of heartbeats, which may be in the future.

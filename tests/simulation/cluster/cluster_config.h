@@ -30,6 +30,7 @@ struct ClusterConfig {
   std::uint8_t parity_count = 1;  // 2 only with Redundancy::kParity.
   std::uint32_t chunk_size = 4 * kKiB;
   Duration lease_duration = 4s;
+  Duration failover_timeout = 60min;  // A failover waits for the lease.
   Duration version_lifetime = 30s;
   bool has_failover = true;
   Duration rebuild_delay = 10min;

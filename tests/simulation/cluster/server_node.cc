@@ -19,6 +19,7 @@ ServerNode::ServerNode(Environment& environment, std::string host, ServerId id)
   options_.lock_id = this->host();
   options_.snapshot_file = &snapshot_file_;
   options_.stall_timeout = environment.config.stall_timeout;
+  options_.failover_timeout = environment.config.failover_timeout;
   options_.scan_page_size = environment.config.scan_page_size;
   options_.reserve_policy = environment.config.reserve_policy;
   options_.flows = environment.config.flows;

@@ -24,6 +24,7 @@ void GenerateLimits(Random& random, ClusterConfig& config) {
   config.scan_page_size = random.Choose({1, 3, 16, 512});
   config.lease_duration = random.Choose<Duration>({2s, 4s});
   config.version_lifetime = random.Choose<Duration>({10s, 30s});
+  if (config.version_lifetime == 30s) config.failover_timeout = 2s;  // Only for the longer lease.
   config.store.checkpoint_size = random.Choose({32 * kKiB, 256 * kKiB, 4 * kMiB});
   // Measured limits, or those of an array, on which reads prefetch and an idle log is rewritten.
   config.store.disk_limits = random.Choose<DiskLimits>(
