@@ -61,13 +61,16 @@ bool FaultInjector::BeginDiskLoss(ServerId id) {
     if (unpublished_loss_) cluster_.PublishPosition(*std::exchange(unpublished_loss_, {}));
     return true;
   }
-  if (repairing_server_ != kNoServer &&
-      std::ranges::count(ListServersLostWith(id), repairing_server_) == 0) {
-    return false;
-  }
+  const std::vector<ServerId> domain = ListServersLostWith(id);
+  const auto repairing = std::ranges::find_first_of(repairing_servers_, domain);
+  const bool is_repairing = repairing != repairing_servers_.end();
+  const std::size_t max_count =
+      plan_.cluster.parity_count - (plan_.flips_bits_beside_losses ? 1 : 0);
+  if (!is_repairing && repairing_servers_.size() == max_count) return false;
   cluster_.coverage.Add("disk.losses");
-  cluster_.coverage.Add("disk.losses_during_repair", repairing_server_ == id);
-  repairing_server_ = id;
+  cluster_.coverage.Add("disk.losses_during_repair", is_repairing && *repairing == id);
+  if (is_repairing) repairing_servers_.erase(repairing);
+  repairing_servers_.push_back(id);
   return true;
 }
 
@@ -76,11 +79,10 @@ Task<> FaultInjector::WatchRepairs() {
     return cluster_.servers()[id]->GetStatus().state == ServerState::kHealthy;
   };
   while (!is_stopped_) {
-    if (repairing_server_ != kNoServer &&
-        std::ranges::all_of(ListServersLostWith(repairing_server_), is_healthy)) {
-      cluster_.coverage.Add("disk.repairs_under_load");
-      repairing_server_ = kNoServer;
-    }
+    const std::size_t repaired_count = std::erase_if(repairing_servers_, [&](ServerId id) {
+      return std::ranges::all_of(ListServersLostWith(id), is_healthy);
+    });
+    cluster_.coverage.Add("disk.repairs_under_load", repaired_count);
     co_await SleepFor(loop_, 20ms);
   }
 }
@@ -100,7 +102,8 @@ Task<> FaultInjector::LoseDisksInTurn() {
     } else {
       co_await ReplaceServer();
     }
-    if (repairing_server_ != kNoServer) co_await LoadRepair(*cluster_.servers()[repairing_server_]);
+    if (!repairing_servers_.empty())
+      co_await LoadRepair(*cluster_.servers()[repairing_servers_.back()]);
   }
 }
 
@@ -108,7 +111,9 @@ Task<> FaultInjector::LoseDisksInTurn() {
 Task<> FaultInjector::LoadRepair(ServerNode& server) {
   const ServerState burst_state = random_.Choose(
       {ServerState::kCatchingUp, ServerState::kRebuilding, ServerState::kRebuilding});
-  const auto is_repairing = [&] { return !is_stopped_ && repairing_server_ == server.id(); };
+  const auto is_repairing = [&] {
+    return !is_stopped_ && std::ranges::count(repairing_servers_, server.id()) != 0;
+  };
   if (random_.Draw(0.5)) faults_.Spawn(SlowDiskOf(server, random_.GenerateBetween(1s, 6s)));
   while (is_repairing() && server.GetStatus().state != burst_state) co_await SleepFor(loop_, 2ms);
   workload_.StartBurst();

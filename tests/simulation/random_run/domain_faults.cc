@@ -17,18 +17,36 @@ std::vector<ServerId> FaultInjector::ListServersLostWith(ServerId id) const {
   return plan_.cluster.starts_without_domains ? std::vector{id} : cluster_.ListDomain(id);
 }
 
-Task<> FaultInjector::TakeDomainAway() {
-  for (const ServerId id : cluster_.ListDomain(ChooseServer().id())) {
-    faults_.Spawn(TakeServerAway(*cluster_.servers()[id]));
+Task<> FaultInjector::TakeDomainOfServerAway(ServerId id) {
+  for (const ServerId member : cluster_.ListDomain(id)) {
+    faults_.Spawn(TakeServerAway(*cluster_.servers()[member]));
   }
   co_return;
 }
 
-Task<> FaultInjector::WipeDomain() {
-  for (const ServerId id : ListServersLostWith(ChooseServer().id())) {
-    faults_.Spawn(EraseDrive(*cluster_.servers()[id], /*keeps_log=*/false));
+Task<> FaultInjector::WipeDomainOfServer(ServerId id) {
+  for (const ServerId member : ListServersLostWith(id)) {
+    faults_.Spawn(EraseDrive(*cluster_.servers()[member], /*keeps_log=*/false));
   }
   co_return;
+}
+
+Task<> FaultInjector::LoseTwoDomains() {
+  const bool may_wipe =
+      plan_.damage == Damage::kDiskLoss || plan_.damage == Damage::kBeyondRedundancy;
+  const auto lose_domain = [&](ServerId id) {
+    const bool wipes = may_wipe && (!plan_.moves_shards || random_.Draw(0.4));
+    faults_.Spawn(wipes ? WipeDomainOfServer(id) : TakeDomainOfServerAway(id));
+  };
+  const ServerId first = ChooseServer().id();
+  lose_domain(first);
+  if (random_.Draw(0.6))
+    co_await SleepFor(loop_, random_.GenerateBetween(0s, 3 * plan_.cluster.lease_duration));
+  const ServerId acting_owner =
+      cluster_.ReadEtcdValue<meta::ShardRecord>(meta::kShards.GetKey(first)).state.acting_owner;
+  const bool loses_acting_owner = acting_owner != kNoServer && random_.Draw(0.5);
+  cluster_.coverage.Add("shard.lost_acting_owners", loses_acting_owner);
+  lose_domain(loses_acting_owner ? acting_owner : ChooseServer().id());
 }
 
 }  // namespace stripeflow::simulation

@@ -18,7 +18,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& wo
   if (plan.restores_etcd) faults_.Spawn(RestoreEtcd());
   if (plan.has_straggler) faults_.Spawn(KeepOneDiskSlow());
   if (plan.moves_shards && random_.Draw(0.3)) faults_.Spawn(DrainUntil(WaitUntilStopped()));
-  if (plan.loses_disks_in_turn) faults_.Spawn(LoseDisksInTurn());
+  for (int index = 0; plan.loses_disks_in_turn && index < plan.cluster.parity_count; ++index)
+    faults_.Spawn(LoseDisksInTurn());
   if (plan.damage == Damage::kDiskLoss) scope_.Spawn(WatchRepairs());
   if (random_.Draw(0.5)) scope_.Spawn(StepClocks());
   scope_.Spawn(SuperviseServers());
@@ -60,6 +61,12 @@ void FaultInjector::ChooseFaultKinds() {
   if (plan_.cluster.domain_count != 0 && plan_.damage == Damage::kDiskLoss) {
     kinds_.insert(kinds_.end(), 3, {"wipe_domain", &FaultInjector::WipeDomain});
   }
+  if (plan_.cluster.parity_count == 2 &&
+      (plan_.moves_shards || plan_.damage == Damage::kDiskLoss)) {
+    kinds_.insert(kinds_.end(), 6, {"lose_two_domains", &FaultInjector::LoseTwoDomains});
+  }
+  if (plan_.flips_bits_beside_losses)
+    kinds_.insert(kinds_.end(), 3, {"flip_bits", &FaultInjector::FlipBits});
   if (plan_.stalls_clients) {
     kinds_.insert(kinds_.end(), 8, {"pause_all_clients", &FaultInjector::PauseAllClients});
   }

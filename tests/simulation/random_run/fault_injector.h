@@ -88,8 +88,12 @@ class FaultInjector {
   Task<> AssignDomains();
   // The servers that may lose their disks together with server `id`.
   std::vector<ServerId> ListServersLostWith(ServerId id) const;
-  Task<> TakeDomainAway();
-  Task<> WipeDomain();
+  Task<> TakeDomainAway() { return TakeDomainOfServerAway(ChooseServer().id()); }
+  Task<> TakeDomainOfServerAway(ServerId id);
+  Task<> WipeDomain() { return WipeDomainOfServer(ChooseServer().id()); }
+  Task<> WipeDomainOfServer(ServerId id);
+  // Takes two domains away or wipes them, at once or during the first one's failover or repair.
+  Task<> LoseTwoDomains();
   // disk_faults.cc
   Task<> SlowDisk();
   Task<> SlowDiskOf(ServerNode& server, Duration duration);
@@ -127,7 +131,9 @@ class FaultInjector {
   const ServerId flipping_server_;
   std::size_t disk_loss_count_ = 0;  // Only beyond the redundancy.
   std::optional<ServerPosition> unpublished_loss_;
-  ServerId repairing_server_ = kNoServer;  // Its domain has lost a disk and is not healthy yet.
+  // One server of each domain that has lost a disk and is not healthy yet, in the order of their
+  // last losses.
+  std::vector<ServerId> repairing_servers_;
   std::size_t pending_cancellation_count_ =
       0;  // Of drains. The operator starts no restore meanwhile.
   bool may_reject_index_ = false;

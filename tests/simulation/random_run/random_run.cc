@@ -99,14 +99,14 @@ class RandomRun {
   // Data that cannot be read cannot be moved or trimmed.
   void CheckSpaceSettles() {
     if (allowances_.has_lost_data || allowances_.has_flipped_bits) return;
-    WaitForSpace("expected orphans and overwritten data to be freed",
-                 [this](const SpaceUsage& usage) {
-                   // A home that is full of live data cannot take back what it has handed off or
-                   // lost.
-                   return (usage.absent_bytes == 0 ? usage.delegated_bytes == 0 : HasFullDisk()) &&
-                          usage.fragment_bytes <= 2 * usage.visible_bytes &&
-                          usage.parity_bytes <= 2 * (usage.fragment_bytes + usage.absent_bytes);
-                 });
+    WaitForSpace("expected orphans and overwritten data to be freed", [this](
+                                                                          const SpaceUsage& usage) {
+      // A home that is full of live data cannot take back what it has handed off or
+      // lost.
+      return (usage.absent_bytes == 0 ? usage.delegated_bytes == 0 : HasFullDisk()) &&
+             usage.fragment_bytes <= 2 * usage.visible_bytes &&
+             usage.parity_bytes <= 2 * parity_count_ * (usage.fragment_bytes + usage.absent_bytes);
+    });
   }
 
   void CheckClientsAgree() {
@@ -133,7 +133,7 @@ class RandomRun {
     }
     if (plan_.cluster.starts_without_domains && !FinishRegrouping()) return;
     if (!allowances_.has_lost_data) ExpectProtection();
-    for (const ServerId id : ChooseDomain()) {
+    for (const ServerId id : ChooseDomains(parity_count_)) {
       cluster_.servers()[id]->ReplaceDrive({});
       cluster_.servers()[id]->Start();
     }
@@ -142,8 +142,16 @@ class RandomRun {
     VerifyFiles();
   }
 
-  std::vector<ServerId> ChooseDomain() {
-    return cluster_.ListDomain(cluster_.simulator.random().Choose(cluster_.servers())->id());
+  // Returns the servers of `count` distinct domains.
+  std::vector<ServerId> ChooseDomains(std::size_t count) {
+    std::vector<ServerId> servers;
+    while (count != 0) {
+      const ServerId id = cluster_.simulator.random().Choose(cluster_.servers())->id();
+      if (std::ranges::count(servers, id) != 0) continue;
+      std::ranges::copy(cluster_.ListDomain(id), std::back_inserter(servers));
+      --count;
+    }
+    return servers;
   }
 
   // Another fault may have prevented the restart that reports a server's domain.
@@ -170,8 +178,8 @@ class RandomRun {
            });
   }
 
-  // Without an operator, domains are lost one after another, for as long as two remain for each
-  // file.
+  // Without an operator, as many domains as parity covers are lost again and again, for as long as
+  // each file can be written.
   void CheckServersThatStayAway() {
     if (!plan_.moves_shards || allowances_.has_lost_data || allowances_.has_flipped_bits ||
         allowances_.is_disk_full || !cluster_.RunUntilHealthy()) {
@@ -182,20 +190,21 @@ class RandomRun {
     simulator::Random& random = cluster_.simulator.random();
     std::set<ServerId> lost_ids;
     for (int round = 0; round < 3; ++round) {
-      const std::vector<ServerId> domain = ChooseDomain();
-      if (lost_ids.contains(domain[0])) break;
+      std::vector<ServerId> domain = ChooseDomains(parity_count_);
+      std::erase_if(domain, [&](ServerId id) { return lost_ids.contains(id); });
+      if (domain.empty()) break;
       lost_ids.insert(domain.begin(), domain.end());
       for (const ServerId id : domain) cluster_.servers()[id]->CutPower();
-      const auto has_two_survivors = [&](const auto& entry) {
+      const auto has_enough_survivors = [&](const auto& entry) {
         std::set<ServerId> domains;
         for (const ServerId id : entry.second.handle.layout.servers) {
           if (!lost_ids.contains(id)) domains.insert(cluster_.ListDomain(id)[0]);
         }
-        return domains.size() >= 2;
+        return domains.size() > parity_count_;
       };
       VerifyFiles();
-      if (!std::ranges::all_of(history_.files(), has_two_survivors) || !HasOnlyTrackedFiles() ||
-          cluster_.servers().size() - lost_ids.size() < 2)
+      if (!std::ranges::all_of(history_.files(), has_enough_survivors) || !HasOnlyTrackedFiles() ||
+          cluster_.servers().size() - lost_ids.size() <= parity_count_)
         break;
       CheckWritesSucceed();
       for (const ServerId id : domain) {
@@ -206,7 +215,7 @@ class RandomRun {
         server.ReplaceDrive(random.Draw(0.5) ? server.drive().contents()
                                              : simulator::DriveContents());
       }
-      if (random.Draw(0.2)) CheckTwoLossesBesideRebuiltShards(lost_ids);
+      if (random.Draw(0.2)) CheckExcessLossesBesideRebuiltShards(lost_ids);
     }
     for (const ServerId id : lost_ids) cluster_.servers()[id]->Start();
     VerifyFiles();
@@ -215,13 +224,13 @@ class RandomRun {
   }
 
   // The repairs must end and no byte may be wrong. A file that is written again has no damage.
-  void CheckTwoLossesBesideRebuiltShards(const std::set<ServerId>& rebuilt_ids) {
+  void CheckExcessLossesBesideRebuiltShards(const std::set<ServerId>& rebuilt_ids) {
     std::set<ServerId> ids;
-    while (ids.size() < 2) {
+    while (ids.size() <= parity_count_) {
       const ServerId id = cluster_.simulator.random().Choose(cluster_.servers())->id();
       if (!rebuilt_ids.contains(id)) ids.insert(id);
     }
-    cluster_.coverage.Add("disk.two_losses_beside_rebuilt_shard");
+    cluster_.coverage.Add("disk.excess_losses_beside_rebuilt_shard");
     allowances_.has_lost_data = true;
     for (const ServerId id : ids) cluster_.servers()[id]->ReplaceDrive({});
     for (const ServerId id : ids) cluster_.servers()[id]->Start();
@@ -229,7 +238,7 @@ class RandomRun {
       return cluster_.servers()[id]->GetStatus().state == ServerState::kHealthy;
     };
     if (!cluster_.RunUntil([&] { return std::ranges::all_of(ids, is_healthy); }, 10min,
-                           "expected two repairs to end"))
+                           "expected the repairs to end"))
       return;
     for (auto& [id, file] : history_.files()) {
       const Extent range = workload_.GetActiveRange(file);
@@ -333,6 +342,7 @@ class RandomRun {
   }
 
   const RunPlan plan_;
+  const std::size_t parity_count_ = plan_.cluster.parity_count;
   Cluster cluster_;
   History& history_ = cluster_.history;
   Allowances& allowances_ = history_.allowances();

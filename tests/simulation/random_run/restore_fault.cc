@@ -25,8 +25,8 @@ Task<> RepeatAfterTimeout(Call call) {
   }
 }
 
-// With two failure domains, a restore waits for both, and the runbook has the operator give up
-// each lost disk.
+// With only one more failure domain than parity covers, a restore waits for two, and the runbook
+// has the operator give up each lost disk.
 Task<> AcceptLostDisks(Cluster& cluster) {
   std::set<ServerNode*> accepting_servers;
   co_await SleepFor(cluster.control_loop(), 3 * cluster.config.lease_duration);
@@ -88,8 +88,7 @@ Task<> FaultInjector::RestoreEtcd() {
   };
   // The backup lacks the published position that reveals a rolled-back disk.
   const auto has_unregistered_old_disk = [this](const auto& server) {
-    return repairing_server_ != kNoServer &&
-           !server->drive().contents().membership_snapshot.empty() &&
+    return !repairing_servers_.empty() && !server->drive().contents().membership_snapshot.empty() &&
            server->GetStatus().state == ServerState::kStarting;
   };
   while (std::ranges::any_of(cluster_.clients(), is_reserved) ||
@@ -110,7 +109,8 @@ Task<> FaultInjector::RestoreEtcd() {
   cluster_.RestoreEtcd(backup);
   co_await cluster_.AcceptRestore();
   // The servers that have not reported a domain yet form one, so there may be two for a while.
-  if (plan_.cluster.server_count == 2 || plan_.cluster.domain_count == 2 ||
+  const std::uint32_t min_count = plan_.cluster.parity_count + 1;
+  if (plan_.cluster.server_count == min_count || plan_.cluster.domain_count == min_count ||
       plan_.cluster.starts_without_domains) {
     faults_.Spawn(AcceptLostDisks(cluster_));
   }

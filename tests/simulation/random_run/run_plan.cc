@@ -151,20 +151,33 @@ void AddFailureDomains(Random& random, ClusterConfig& config) {
   config.starts_without_domains = random.Draw(0.25);
 }
 
+// Writes outlast two losses from five domains on.
+void AddSecondParity(Random& random, RunPlan& plan) {
+  ClusterConfig& config = plan.cluster;
+  config.parity_count = 2;
+  config.server_count = random.Choose({3, 4, 5, 5, 5, 6, 6, 7, 8});
+  if (config.domain_count != 0) {
+    config.domain_count = random.Choose({3, 4, 5, 5, 6});
+    config.server_count = config.domain_count + random.GenerateBetween(1, 4);
+  }
+  plan.flips_bits_beside_losses = plan.damage == Damage::kDiskLoss && random.Draw(0.2);
+}
+
 }  // namespace
 
 RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   Random random(~seed);  // The run itself uses `seed`.
   const bool requires_restore = focus == Focus::kRestore;
-  if (requires_restore) focus = Focus::kAny;
+  const bool requires_parity2 = focus == Focus::kParity2;
+  if (requires_restore || requires_parity2) focus = Focus::kAny;
   RunPlan plan = GenerateGeneralPlan(random);
   const bool draws_repair = random.Draw(0.25);
   const bool draws_focus = focus == Focus::kAny || focus == Focus::kDomains;
-  if (focus == Focus::kDomains) plan.cluster.redundancy = Redundancy::kParity;
+  if (focus == Focus::kDomains || requires_parity2) plan.cluster.redundancy = Redundancy::kParity;
   if (focus == Focus::kRepair || (draws_focus && draws_repair)) FocusOnRepair(random, plan);
   plan.cluster.has_failover = plan.cluster.redundancy == Redundancy::kParity && random.Draw(0.5);
   plan.cluster.rebuild_delay = random.Choose<Duration>({0s, 0s, 3s, 20s});
-  const bool draws_failover = !draws_repair && random.Draw(0.25);
+  const bool draws_failover = !draws_repair && random.Draw(requires_parity2 ? 0.6 : 0.25);
   if (focus == Focus::kFailover || (draws_focus && draws_failover)) FocusOnFailover(random, plan);
   const bool draws_domains = plan.cluster.redundancy == Redundancy::kParity && random.Draw(0.25);
   if (focus == Focus::kDomains || (focus == Focus::kAny && draws_domains)) {
@@ -176,6 +189,7 @@ RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   // Beyond the redundancy, only the latest contents of etcd reveal a rolled-back disk.
   plan.restores_etcd =
       (random.Draw(0.1) || requires_restore) && plan.damage != Damage::kBeyondRedundancy;
+  if (requires_parity2) AddSecondParity(random, plan);
   return plan;
 }
 
@@ -186,9 +200,9 @@ std::string DescribeRunPlan(const RunPlan& plan) {
       "chunk_size={} "
       "call_count={}",
       plan.cluster.server_count, plan.cluster.domain_count, plan.cluster.starts_without_domains,
-      plan.cluster.redundancy == Redundancy::kParity, plan.cluster.has_failover,
-      kDamageNames[static_cast<std::size_t>(plan.damage)], plan.loses_disks_in_turn,
-      plan.has_small_disks, plan.cluster.chunk_size, plan.call_count);
+      plan.cluster.redundancy == Redundancy::kParity ? plan.cluster.parity_count : 0,
+      plan.cluster.has_failover, kDamageNames[static_cast<std::size_t>(plan.damage)],
+      plan.loses_disks_in_turn, plan.has_small_disks, plan.cluster.chunk_size, plan.call_count);
 }
 
 }  // namespace stripeflow::simulation

@@ -10,8 +10,9 @@ namespace stripeflow::simulation {
 // What may happen to the contents of disks, besides the loss of unflushed writes.
 enum class Damage : std::uint8_t {
   kNone,
-  kDiskLoss,          // One disk at a time is wiped, rolled back or replaced. Needs parity.
-  kBitFlips,          // On one server.
+  kDiskLoss,  // As many domains at a time as parity covers are wiped, rolled back or replaced.
+              // Needs parity.
+  kBitFlips,  // On one server.
   kBeyondRedundancy,  // Any disks are lost at any time, and one has flipped bits.
 };
 
@@ -22,6 +23,7 @@ enum class Focus : std::uint8_t {
   kDomains,   // One of the others, with parity and several servers in each failure domain.
   kRepair,    // Parity, and one lost disk after another, with few other faults at a high rate.
   kFailover,  // Parity, and outages that outlast the lease, hung disks and drains.
+  kParity2,   // One of the others, with two parities and faults in two domains at once.
   kRestore,   // One of the others, with a backup of etcd and its restore.
 };
 
@@ -50,6 +52,9 @@ struct RunPlan {
   Duration mean_fault_gap{};
   Duration max_fault_duration{};  // A few faults last far longer.
   Damage damage = Damage::kNone;
+  // With kDiskLoss and two parities: one server has flipped bits, so only one domain is lost at a
+  // time.
+  bool flips_bits_beside_losses = false;
   // A disk is lost soon after each repair, and crashes interrupt the repairs.
   bool loses_disks_in_turn = false;
   bool moves_shards = false;  // Most faults make a shard fail over.
