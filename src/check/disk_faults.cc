@@ -116,6 +116,16 @@ Status SupersedeProcess(FaultContext& context, ProcessName server, const std::st
   return MakeError(ETIMEDOUT, "the replaced process of {} has not exited", server.ToString());
 }
 
+Status EmptyDomains(FaultContext& context, std::uint32_t count) {
+  SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
+  const std::vector<ProcessName> servers = context.DrawDomains(count);
+  for (const ProcessName server : servers) {
+    SF_RETURN_IF_ERROR(context.cluster.StopProcess(server, SIGKILL));
+  }
+  for (const ProcessName server : servers) SF_RETURN_IF_ERROR(StartOnEmptyDisk(context, server));
+  return {};
+}
+
 }  // namespace
 
 Status EmptyDisk(FaultContext& context) {
@@ -123,20 +133,15 @@ Status EmptyDisk(FaultContext& context) {
   return ReplaceDisk(context, disk, std::nullopt);
 }
 
-Status EmptyDomain(FaultContext& context) {
-  SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
-  const std::vector<ProcessName> servers = context.DrawDomain();
-  for (const ProcessName server : servers) {
-    SF_RETURN_IF_ERROR(context.cluster.StopProcess(server, SIGKILL));
-  }
-  for (const ProcessName server : servers) {
-    SF_ASSIGN_OR_RETURN(const std::string path,
-                        context.cluster.directory().GetDataDirectory(server));
-    SF_RETURN_IF_ERROR(ReplaceContents(path, std::nullopt, /*keeps_directory=*/false));
-    SF_RETURN_IF_ERROR(context.cluster.StartProcess(server));
-  }
-  return {};
+Status StartOnEmptyDisk(FaultContext& context, ProcessName server) {
+  SF_ASSIGN_OR_RETURN(const std::string path, context.cluster.directory().GetDataDirectory(server));
+  SF_RETURN_IF_ERROR(ReplaceContents(path, std::nullopt, /*keeps_directory=*/false));
+  return context.cluster.StartProcess(server);
 }
+
+Status EmptyDomain(FaultContext& context) { return EmptyDomains(context, 1); }
+
+Status EmptyTwoDomains(FaultContext& context) { return EmptyDomains(context, 2); }
 
 Status DeleteIndex(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));

@@ -8,6 +8,7 @@ namespace stripeflow::check {
 
 Status EmptyDisk(FaultContext& context);
 Status EmptyDomain(FaultContext& context);
+Status EmptyTwoDomains(FaultContext& context);
 Status DeleteIndex(FaultContext& context);
 // Restores a copy that was taken a random time earlier.
 Status RollBackDisk(FaultContext& context);
@@ -20,5 +21,8 @@ Status TruncateLog(FaultContext& context);
 Status CorruptDisk(FaultContext& context);
 // Starts the server on another host with an empty disk, while its old process is cut off or paused.
 Status ReplaceServer(FaultContext& context);
+
+// A step of other faults, for a stopped `server`.
+Status StartOnEmptyDisk(FaultContext& context, ProcessName server);
 
 }  // namespace stripeflow::check

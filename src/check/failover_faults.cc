@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "check/child_process.h"
+#include "check/disk_faults.h"
 #include "check/isolation_probe.h"
 #include "cluster/drain.h"
 #include "cluster/evacuation.h"
@@ -32,7 +33,8 @@ Result<bool> CanRebuild(FaultContext& context, ProcessName server) {
   const Duration timeout = context.options.recovery_timeout;
   SF_ASSIGN_OR_RETURN(const ClusterView view, monitor->CallMeta(GetClusterViewRequest(), timeout));
   SF_ASSIGN_OR_RETURN(const auto files, ListFilesOfServer(*monitor, server.index));
-  return view.servers.size() > 2 && std::ranges::all_of(files, [&](const ListedFile& file) {
+  return view.servers.size() > context.GetParityCount() + 1 &&
+         std::ranges::all_of(files, [&](const ListedFile& file) {
            return CanEvacuate(view, file.layout, server.index);
          });
 }
@@ -42,7 +44,8 @@ Status LoseSecondServer(FaultContext& context, ProcessName first, const Isolatio
   SF_ASSIGN_OR_RETURN(const std::string path, context.cluster.directory().GetDataDirectory(first));
   SF_RETURN_IF_ERROR(RunProgram({"rm", "-r", "--", path}));
   const ProcessName second = context.DrawProcess(Role::kServer);
-  if (second.index == first.index || probe.GetServerCount() < 4) return {};
+  if (second.index == first.index || probe.GetServerCount() < context.GetParityCount() + 3)
+    return {};
   SF_RETURN_IF_ERROR(context.cluster.StopProcess(second, SIGKILL));
   SF_RETURN_IF_ERROR(probe.CallAllServers());
   context.SleepRandomly();
@@ -53,7 +56,7 @@ Status LoseSecondServer(FaultContext& context, ProcessName first, const Isolatio
 
 Status LoseServers(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const IsolationProbe probe, CreateProbe(context));
-  if (probe.GetServerCount() < 3) return probe.RemoveFile();
+  if (probe.GetServerCount() < context.GetParityCount() + 2) return probe.RemoveFile();
   SF_RETURN_IF_ERROR(probe.CallAllServers());
   const ProcessName server = context.DrawProcess(Role::kServer);
   SF_RETURN_IF_ERROR(context.cluster.SendSignal(server, SIGSTOP));
@@ -66,6 +69,25 @@ Status LoseServers(FaultContext& context) {
   } else {
     context.SleepRandomly();
     SF_RETURN_IF_ERROR(context.cluster.SendSignal(server, SIGCONT));
+  }
+  SF_RETURN_IF_ERROR(probe.CallAllServers());
+  return probe.RemoveFile();
+}
+
+Status LoseTwoDomains(FaultContext& context) {
+  SF_ASSIGN_OR_RETURN(const IsolationProbe probe, CreateProbe(context));
+  SF_RETURN_IF_ERROR(probe.CallAllServers());
+  const std::vector<ProcessName> servers = context.DrawDomains(2);
+  const bool is_simultaneous = context.random.DrawPercent(50);
+  for (const ProcessName server : servers) {
+    if (!is_simultaneous) context.SleepRandomly();
+    SF_RETURN_IF_ERROR(context.cluster.StopProcess(server, SIGKILL));
+  }
+  if (context.CountDomains() >= 5) SF_RETURN_IF_ERROR(probe.CallAllServers());
+  context.SleepRandomly();
+  for (const ProcessName server : servers) {
+    SF_RETURN_IF_ERROR(context.random.DrawPercent(50) ? StartOnEmptyDisk(context, server)
+                                                      : context.cluster.StartProcess(server));
   }
   SF_RETURN_IF_ERROR(probe.CallAllServers());
   return probe.RemoveFile();

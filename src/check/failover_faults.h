@@ -9,6 +9,10 @@ namespace stripeflow::check {
 // discards that server's disk and kills a second server.
 Status LoseServers(FaultContext& context);
 
+// Kills two domains, at once or during the first one's failover or rebuild. Each server then
+// starts on its old disk or an empty one. With fewer than five domains, writes wait meanwhile.
+Status LoseTwoDomains(FaultContext& context);
+
 // Evacuates a server, as `server drain --migrate --keep` does, and then cancels the drain.
 Status DrainServer(FaultContext& context);
 

@@ -9,15 +9,30 @@ ProcessName FaultContext::DrawProcess(Role role) {
   return name;
 }
 
-std::vector<ProcessName> FaultContext::DrawDomain() {
-  const ProcessName drawn = DrawProcess(Role::kServer);
-  const std::uint32_t domain_count = options.layout.domain_count.value_or(1);
-  if (domain_count == 1) return {drawn};
-  std::vector<ProcessName> servers = cluster.directory().ListProcesses(Role::kServer);
-  std::erase_if(servers, [&](ProcessName server) {
-    return server.index % domain_count != drawn.index % domain_count;
-  });
+std::vector<ProcessName> FaultContext::DrawDomains(std::uint32_t count) {
+  const std::uint32_t domain_count = CountDomains();
+  std::vector<ProcessName> candidates = cluster.directory().ListProcesses(Role::kServer);
+  std::vector<ProcessName> servers;
+  for (std::uint32_t step = 0; step < count; ++step) {
+    const ProcessName drawn = random.DrawElement(candidates);
+    recorder.RecordFault(fault_name, drawn.ToString());
+    const auto is_in_domain = [&](ProcessName server) {
+      return server.index % domain_count == drawn.index % domain_count;
+    };
+    std::ranges::copy_if(candidates, std::back_inserter(servers), is_in_domain);
+    std::erase_if(candidates, is_in_domain);
+  }
   return servers;
+}
+
+std::uint32_t FaultContext::CountDomains() const {
+  const std::uint32_t count = options.layout.domain_count.value_or(1);
+  return count > 1 ? count : cluster.directory().ListProcesses(Role::kServer).size();
+}
+
+std::uint32_t FaultContext::GetParityCount() const {
+  const ConfigValues& settings = options.layout.settings.meta;
+  return settings.contains("redundancy") && settings.at("redundancy") == "parity2" ? 2 : 1;
 }
 
 void FaultContext::SleepRandomly() {

@@ -11,8 +11,10 @@ namespace stripeflow::check {
 struct FaultContext {
   // Selects the target of the current fault, and records the fault.
   ProcessName DrawProcess(Role role);
-  // The same for all servers of one failure domain.
-  std::vector<ProcessName> DrawDomain();
+  // The same for all servers of `count` distinct failure domains, one domain after the other.
+  std::vector<ProcessName> DrawDomains(std::uint32_t count);
+  std::uint32_t CountDomains() const;
+  std::uint32_t GetParityCount() const;
   // Most faults are short. Some outlast a call's timeout, and some a lease.
   void SleepRandomly();
   // Applies the recovery timeout.

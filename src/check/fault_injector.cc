@@ -29,6 +29,7 @@ Result<std::vector<Fault>> SelectFaults(const std::vector<std::string>& names,
   std::vector<const char*> usable_names;
   for (const Fault& fault : ListFaults()) {
     if ((fault.needs_parity && !has_parity) || (fault.needs_failover && !has_failover)) continue;
+    if (fault.needs_two_parities && !has_value("redundancy", "parity2")) continue;
     usable_faults.emplace_back(fault).is_exclusive |= fault.may_be_undetected && has_failover;
     usable_names.push_back(fault.name);
   }

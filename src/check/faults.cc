@@ -33,7 +33,7 @@ Status PauseProcess(FaultContext& context) {
 }
 
 Status RestartDomain(FaultContext& context) {
-  const std::vector<ProcessName> names = context.DrawDomain();
+  const std::vector<ProcessName> names = context.DrawDomains(1);
   for (const ProcessName name : names)
     SF_RETURN_IF_ERROR(context.cluster.StopProcess(name, SIGKILL));
   context.SleepRandomly();
@@ -123,6 +123,12 @@ constexpr std::array kFaults = std::to_array<Fault>({
      .is_exclusive = true,
      .needs_parity = true,
      .needs_failover = true},
+    {.name = "lose-two-domains",
+     .group = kServer,
+     .inject = LoseTwoDomains,
+     .is_exclusive = true,
+     .needs_failover = true,
+     .needs_two_parities = true},
     {.name = "drain",
      .group = kServer,
      .inject = DrainServer,
@@ -136,6 +142,10 @@ constexpr std::array kFaults = std::to_array<Fault>({
      .is_opt_in = true},
     {.name = "empty-disk", .group = kServer, .inject = EmptyDisk, .needs_parity = true},
     {.name = "empty-domain", .group = kServer, .inject = EmptyDomain, .needs_parity = true},
+    {.name = "empty-two-domains",
+     .group = kServer,
+     .inject = EmptyTwoDomains,
+     .needs_two_parities = true},
     {.name = "roll-back-disk",
      .group = kServer,
      .inject = RollBackDisk,

@@ -18,6 +18,7 @@ struct Fault {
   bool is_exclusive = false;
   bool needs_parity = false;
   bool needs_failover = false;
+  bool needs_two_parities = false;
   // Only the scan of every peer may reveal the loss. With failover a server does not wait for an
   // absent peer, so the fault is then exclusive.
   bool may_be_undetected = false;

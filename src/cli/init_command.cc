@@ -1,4 +1,5 @@
 #include <fmt/ranges.h>
+#include <set>
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -13,6 +14,10 @@
 namespace stripeflow {
 namespace {
 
+// Two losses leave a write its three domains, and etcd a majority.
+constexpr std::size_t kMinParity2HostCount = 5;
+// From here on, the second parity adds at most 8% to a wide write.
+constexpr std::size_t kMinRecommendedParity2HostCount = 16;
 constexpr std::uint32_t kMaxPort = 65535;
 // Offsets from the base port. The n-th server of a host uses its offsets plus n.
 constexpr std::uint32_t kEtcdPortOffset = 1;
@@ -61,6 +66,7 @@ class InitCommand final : public Command {
     SF_RETURN_IF_ERROR(ResolveHosts());
     SF_RETURN_IF_ERROR(CheckOptions(directory));
     SF_RETURN_IF_ERROR(settings_.Resolve(server_hosts_.size()));
+    SF_RETURN_IF_ERROR(CheckRedundancy());
     SF_RETURN_IF_ERROR(MakeDirectories(*CreateLocalFileSystem(), directory.path()));
 
     MetadataAddresses addresses{.bind_host = bind_host_};
@@ -117,6 +123,28 @@ class InitCommand final : public Command {
     return ResolveAddress(FormatAddress(bind_host_, 0), /*allows_lookup=*/false)
         .status()
         .WithContext("--bind");
+  }
+
+  // Prints advice if the hosts do not suit the redundancy.
+  Status CheckRedundancy() const {
+    const std::size_t host_count = std::set(server_hosts_.begin(), server_hosts_.end()).size();
+    const std::string& redundancy = settings_.meta.at("redundancy");
+    if (redundancy == "parity" && host_count >= kMinRecommendedParity2HostCount) {
+      fmt::print(stderr,
+                 "With {} hosts, consider --redundancy parity2, which cannot be set later: it "
+                 "survives the loss of any two at once, or a bad sector during a rebuild.\n",
+                 host_count);
+    }
+    if (redundancy != "parity2") return {};
+    if (host_count == 2)
+      return MakeError(EINVAL, "--redundancy parity2 needs 3 server hosts, not 2");
+    if (host_count > 1 && std::min(host_count, meta_hosts_.size()) < kMinParity2HostCount) {
+      fmt::print(stderr,
+                 "All calls continue after the loss of any two hosts only with {} --server-hosts "
+                 "and as many --meta-hosts.\n",
+                 kMinParity2HostCount);
+    }
+    return {};
   }
 
   Status WriteServerConfigs(const ClusterDirectory& directory) const {
