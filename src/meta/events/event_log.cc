@@ -12,7 +12,13 @@ namespace {
 // Above the number of events that can share a revision, so that every window makes progress.
 constexpr std::uint32_t kWindowEventCount = 4 * BatchingStore::kMaxBatchSize;
 constexpr std::uint32_t kSortEventCount = 1024;
-constexpr std::size_t kMaxTailEventCount = 8192;
+// The tail keeps the deletion of a whole checkpoint until all servers have read it. Each server
+// that is behind the tail reads all events from etcd.
+constexpr std::size_t kMaxTailMemorySize = 64 * kMiB;
+constexpr Duration kMinTailDuration = 1min;
+constexpr std::size_t kMinTailEventCount = 8192;
+// Heartbeats wait for the tail, so it skips a longer backlog.
+constexpr std::size_t kMaxWindowCountPerExtension = 64;
 // A page ends at the first new revision past this size. The events of one revision add at most the
 // size of one batch, so the page fits kMaxBodySize.
 constexpr std::size_t kPageByteCount = 128 * kKiB;
@@ -39,13 +45,14 @@ Task<Result<Revision>> EventLog::AppendBarrier() {
   co_return result.revision;
 }
 
-Task<Result<Revision>> EventLog::ReadAppliedRevision() {
+Task<Result<Revision>> EventLog::ReadAppliedRevision(Function<bool(ServerId)> is_included) {
   SF_CO_ASSIGN_OR_RETURN(const auto last,
                          co_await ReadValue<Marker>(runner_.store(), kLastEventKey));
   const KeyRange lease_range = kServerLeases.GetRange();
   SF_CO_ASSIGN_OR_RETURN(const auto leases, co_await ReadRange(runner_.store(), lease_range));
   Revision applied_revision = last.revision;
   for (const KeyValue& entry : leases.entries) {
+    if (!is_included(static_cast<ServerId>(kServerLeases.ParseId(entry.key)))) continue;
     SF_CO_ASSIGN_OR_RETURN(const ServerProgress progress, DecodeValue<ServerProgress>(entry));
     applied_revision = std::min(applied_revision, progress.event_revision);
   }
@@ -78,20 +85,31 @@ Task<Result<FileEventPage>> EventLog::Read(ServerId server, Revision after_revis
 Task<Status> EventLog::ExtendTail(Revision last_revision) {
   if (tail_.end_revision >= last_revision) co_return Status();
   const Semaphore::Permit permit = co_await load_mutex_.Acquire();
-  if (tail_.end_revision >= last_revision) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(Window window, co_await LoadWindow(tail_.end_revision));
-  if (window.end_revision < last_revision) {
-    tail_ = {last_revision, last_revision};
-    co_return Status();
-  }
-  std::ranges::move(window.events, std::back_inserter(tail_.events));
-  tail_.end_revision = window.end_revision;
-  tail_.horizon = std::max(tail_.horizon, window.horizon);
-  while (tail_.events.size() > kMaxTailEventCount) {
-    tail_.start_revision = tail_.events.front().revision;
-    tail_.events.pop_front();
+  for (std::size_t count = 0; tail_.end_revision < last_revision; ++count) {
+    SF_CO_ASSIGN_OR_RETURN(Window window, co_await LoadWindow(tail_.end_revision));
+    if (count == kMaxWindowCountPerExtension || window.end_revision <= tail_.end_revision) {
+      tail_ = {last_revision, last_revision};
+      tail_memory_size_ = 0;
+      break;
+    }
+    for (const Event& event : window.events) tail_memory_size_ += event.memory_size;
+    std::ranges::move(window.events, std::back_inserter(tail_.events));
+    tail_.end_revision = window.end_revision;
+    tail_.horizon = std::max(tail_.horizon, window.horizon);
+    ShortenTail();
   }
   co_return Status();
+}
+
+void EventLog::ShortenTail() {
+  const TimePoint min_load_time = runner_.loop().Now() - kMinTailDuration;
+  while (tail_memory_size_ > kMaxTailMemorySize ||
+         (tail_.events.size() > kMinTailEventCount &&
+          tail_.events.front().load_time < min_load_time)) {
+    tail_.start_revision = tail_.events.front().revision;
+    tail_memory_size_ -= tail_.events.front().memory_size;
+    tail_.events.pop_front();
+  }
 }
 
 Task<Result<EventLog::Window>> EventLog::LoadWindow(Revision start_revision) {
@@ -112,7 +130,8 @@ Task<Result<EventLog::Window>> EventLog::LoadWindow(Revision start_revision) {
   for (const KeyValue& entry : entries) {
     if (entry.revision <= start_revision || entry.revision > window.end_revision) continue;
     SF_CO_ASSIGN_OR_RETURN(EventRecord record, DecodeValue<EventRecord>(entry));
-    window.events.push_back({entry.revision, std::move(record)});
+    window.events.push_back({entry.revision, std::move(record), sizeof(Event) + entry.value.size(),
+                             runner_.loop().Now()});
   }
   co_return window;
 }

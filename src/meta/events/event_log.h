@@ -22,7 +22,11 @@ class EventLog {
   // Extends the log to a new revision, without an event, and returns it.
   Task<Result<Revision>> AppendBarrier();
   // The revision up to which every server has reported the log as applied.
-  Task<Result<Revision>> ReadAppliedRevision();
+  Task<Result<Revision>> ReadAppliedRevision() {
+    return ReadAppliedRevision([](ServerId /*server*/) { return true; });
+  }
+  // The same for only some servers.
+  Task<Result<Revision>> ReadAppliedRevision(Function<bool(ServerId)> is_included);
   // Fails for a server that is ahead of the log, until RollbackGuard has raised the revision.
   Task<Result<FileEventPage>> Read(ServerId server, Revision after_revision);
 
@@ -35,6 +39,8 @@ class EventLog {
   struct Event {
     Revision revision = 0;
     EventRecord record;
+    std::size_t memory_size = 0;
+    TimePoint load_time;
   };
   // The events in (`start_revision`, `end_revision`], less those that were dropped up to `horizon`.
   struct Window {
@@ -46,12 +52,14 @@ class EventLog {
 
   Task<Result<Window>> LoadWindow(Revision start_revision);
   Task<Status> ExtendTail(Revision last_revision);
+  void ShortenTail();
   static FileEventPage BuildPage(const Window& window, ServerId server, Revision after_revision);
 
   OperationRunner& runner_;
   KeyValueStore& unbatched_store_;
   Semaphore load_mutex_;
   Window tail_;
+  std::size_t tail_memory_size_ = 0;
 };
 
 }  // namespace stripeflow::meta

@@ -15,7 +15,7 @@ namespace {
 constexpr std::uint32_t kStripeSize = 4 * kKiB;
 constexpr std::size_t kConcurrentFileCount = 256;
 constexpr Duration kCallTimeout = 2min;
-constexpr Duration kIdleDuration = 10s;
+constexpr Duration kIdleDuration = 20s;  // Longer than a lease.
 
 struct Options {
   std::uint64_t seed = 1;
@@ -23,7 +23,8 @@ struct Options {
   std::uint32_t domain_size = 8;
   std::uint32_t files_per_server = 4;
   std::uint64_t file_size = 64 * kStripeSize;
-  std::vector<std::string> phases = {"idle", "write", "restart", "power-loss", "read", "delete"};
+  std::vector<std::string> phases = {"write", "restart", "power-loss", "start",
+                                     "read",  "delete",  "idle"};
 };
 
 struct Counters {
@@ -57,6 +58,7 @@ class Measurement {
                "segments/server", "KiB/server", "etcd_transactions", "etcd_read_MiB",
                "RSS_KiB/server", "wall_s");
     SF_RETURN_IF_ERROR(MeasurePhase("start"));
+    SF_RETURN_IF_ERROR(MeasurePhase("idle"));  // For the division into pools.
     for (const std::string& phase : options_.phases) SF_RETURN_IF_ERROR(MeasurePhase(phase));
     return {};
   }
@@ -66,6 +68,10 @@ class Measurement {
 
   CheckedClient& client() { return cluster_.clients()[0]->client(); }
   TimePoint GetDeadline() const { return cluster_.simulator.Now() + kCallTimeout; }
+
+  std::size_t GetCheckpointFileCount() const {
+    return std::size_t{options_.files_per_server} * options_.server_count;
+  }
 
   Counters ReadCounters() {
     Counters counters{cluster_.simulator.Now(), std::chrono::steady_clock::now()};
@@ -102,28 +108,35 @@ class Measurement {
 
   Status RunPhase(const std::string& phase) {
     if (phase == "write") return WriteFiles();
-    if (phase == "read") return cluster_.Run(ForEachFile(&Measurement::VerifyFile));
+    if (phase == "read")
+      return cluster_.Run(ForEachFile(&Measurement::VerifyFile, deleted_count_, files_.size()));
     if (phase == "delete") return DeleteFiles();
     if (phase == "lose-hosts") return LoseHosts();
     if (phase == "restart") cluster_.servers()[0]->Kill();
     if (phase == "power-loss") {
       for (const auto& server : cluster_.servers()) server->CutPower();
     }
-    if (phase == "idle") cluster_.RunFor(kIdleDuration);
+    if (phase == "idle" || phase == "power-loss") {
+      cluster_.RunFor(kIdleDuration);
+      return {};
+    }
     for (const auto& server : cluster_.servers()) server->Start();
     cluster_.RunUntilHealthy();
     return {};
   }
 
   Status WriteFiles() {
-    files_.resize(std::size_t{options_.files_per_server} * options_.server_count);
-    return cluster_.Run(ForEachFile(&Measurement::WriteFile));
+    const std::size_t first_index = files_.size();
+    files_.resize(first_index + GetCheckpointFileCount());
+    return cluster_.Run(ForEachFile(&Measurement::WriteFile, first_index, files_.size()));
   }
 
-  // The servers collect their tombstones a few seconds later.
+  // Deletes the oldest checkpoint. The servers collect their tombstones a few seconds later.
   Status DeleteFiles() {
-    SF_RETURN_IF_ERROR(cluster_.Run(ForEachFile(&Measurement::DeleteFile)));
-    files_.clear();
+    const std::size_t first_index = std::exchange(
+        deleted_count_, std::min(deleted_count_ + GetCheckpointFileCount(), files_.size()));
+    SF_RETURN_IF_ERROR(
+        cluster_.Run(ForEachFile(&Measurement::DeleteFile, first_index, deleted_count_)));
     cluster_.RunFor(kIdleDuration);
     return {};
   }
@@ -145,9 +158,9 @@ class Measurement {
     return MakeError(ETIMEDOUT, "servers=[{}] have not failed over", fmt::join(ids, ","));
   }
 
-  Task<Status> ForEachFile(FileStep step) {
+  Task<Status> ForEachFile(FileStep step, std::size_t first_index, std::size_t end_index) {
     TaskGroup tasks(client().loop());
-    for (std::size_t index = 0; index < files_.size(); ++index) {
+    for (std::size_t index = first_index; index < end_index; ++index) {
       SF_CO_RETURN_IF_ERROR(co_await tasks.Wait(kConcurrentFileCount - 1));
       tasks.Spawn((this->*step)(index));
     }
@@ -192,6 +205,7 @@ class Measurement {
   const Options& options_;
   Cluster cluster_;
   std::vector<FileHandle> files_;
+  std::size_t deleted_count_ = 0;  // The first of `files_`.
 };
 
 int RunMain(int argument_count, char** arguments) {
@@ -203,11 +217,11 @@ int RunMain(int argument_count, char** arguments) {
   app.add_option("--domain-size", options.domain_size, "Servers in each failure domain")
       ->check(CLI::PositiveNumber);
   app.add_option("--files-per-server", options.files_per_server,
-                 "Files that a write phase creates");
+                 "In a checkpoint, which `write` adds");
   app.add_option("--file-size", options.file_size, "In bytes")->check(CLI::PositiveNumber);
   app.add_option("phases", options.phases)
       ->check(CLI::IsMember(
-          {"idle", "write", "read", "delete", "restart", "lose-hosts", "power-loss"}));
+          {"idle", "write", "read", "delete", "restart", "lose-hosts", "power-loss", "start"}));
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::off);
   Measurement measurement(options);

@@ -1,5 +1,7 @@
 #include <set>
 
+#include "meta/events/event_log.h"
+#include "unit/meta/counting_store.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -37,6 +39,32 @@ TEST_F(EventLogTest, EachServerGetsItsEventsOnceAndInOrder) {
     simulator_.RunFor(3s);
   }
   EXPECT_EQ(CountKeys(kNewEvents), 0);
+}
+
+TEST(EventTailTest, ServersShareOneReadOfABurstOfDeletions) {
+  constexpr FileId kEventCount = 12'000;
+  simulator::Simulator simulator(1);
+  simulator::Process process(simulator, "meta");
+  MemoryDatabase database;
+  MemoryStore memory_store(process.loop(), database);
+  CountingStore store(memory_store);
+  OperationRunner runner(process.loop(), store);
+  EventLog log(runner, store);
+  Revision revision = database.GetStatus().revision;
+  for (FileId file = 0; file < kEventCount; ++file) {
+    const EventRecord event{file, {static_cast<ServerId>(file % 8)}};
+    ASSERT_TRUE(database
+                    .Apply({.puts = {{kEvents.GetKey(++revision, file), EncodeValue(event)},
+                                     {kLastEventKey, EncodeValue(Marker())}}})
+                    .ok());
+  }
+  for (ServerId server = 0; server < 8; ++server) {
+    std::size_t event_count = 0;
+    for (FileEventPage page{.has_more = true}; page.has_more; event_count += page.events.size())
+      page = *simulator.RunTask(log.Read(server, page.through_revision));
+    EXPECT_EQ(event_count, kEventCount / 8);
+  }
+  EXPECT_LT(store.returned_count, kEventCount + kEventCount / 10);
 }
 
 TEST_F(EventLogTest, HeartbeatCarriesOnlyLaterEvents) {
