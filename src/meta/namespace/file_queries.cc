@@ -110,9 +110,7 @@ Task<Result<FilePage>> ListFiles(RangePager& pager, Operation& operation,
       page.next_id = file.id;
       break;
     }
-    const bool is_selected =
-        request.server == kNoServer || std::ranges::count(file.layout.servers, request.server) > 0;
-    if (file.type != FileType::kRegular || !is_selected) continue;
+    if (file.type != FileType::kRegular || !request.SelectsLayout(file.layout)) continue;
     ListedFile listed{file.id, std::move(file.layout)};
     if (request.includes_paths) {
       SF_CO_ASSIGN_OR_RETURN(listed.path, co_await paths.BuildPath(file));
