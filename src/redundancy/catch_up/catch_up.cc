@@ -16,9 +16,7 @@ constexpr Duration kFullDiskLifetime = 2s;
 constexpr std::size_t kConcurrentScanCount = 32;
 constexpr std::size_t kConcurrentFileCount = 128;
 constexpr std::size_t kConcurrentLookupCount = 16;
-// With more servers than a default server set has, or more files without a local record, the peers
-// tell which files exclude this server.
-constexpr std::size_t kMaxOwnLookupServerCount = 64;
+// With more files without a local record, the peers tell which files exclude this server.
 constexpr std::size_t kMaxOwnLookupCount = 32;
 // A wait for one file needs its layout. That costs a lookup for each server and file, so it starts
 // only after kStallTime without a page. Pages of the last peers, which may be slow, do not count.
@@ -58,7 +56,7 @@ std::vector<ServerId> ChooseUnreachableSide(const ClusterView& view, ServerId se
   if (CountLostDomains(view, peers) > 1 ||
       CountLostDomains(view, lost_servers) > GetLossBudget(view)) {
     const auto is_repairing_elsewhere = [&](const ServerInfo& server) {
-      return server.needs_repair && server.HasLiveDisk() &&
+      return server.needs_repair && server.HasLiveDisk() && view.MayShareFile(self, server.id) &&
              !view.ShareFailureDomain(server.id, self);
     };
     if (std::ranges::any_of(view.servers, is_repairing_elsewhere)) return {};
@@ -94,7 +92,9 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
   context.has_lost_records =
       context.HasStaleDisk() && context.peers.view().FindServer(context.server_id())->is_degraded;
   context.is_scanning_after_return = has_returned_;
-  for (const ServerId peer : context.peers.ListIds()) unscanned_peers_.insert(peer);
+  // The view has this registration, so it has the links of all files that the disk has records of.
+  for (const ServerId peer : context.peers.ListLinkedIds(context.server_id()))
+    unscanned_peers_.insert(peer);
   for (const ServerId peer : order->skipped_peers) unscanned_peers_.erase(peer);
   unscanned_peers_.erase(context.server_id());
   unscanned_peers_.insert(context.server_id());
@@ -210,7 +210,7 @@ std::optional<ServerId> CatchUp::FindUnscannedPeer(const Layout& layout) const {
 Task<> CatchUp::Run() {
   co_await SleepFor(context_.loop, 0s);  // The host may still be under construction.
   if (context_.GetRecordLoss()) {
-    for (const ServerId peer : context_.peers.ListIds()) {
+    for (const ServerId peer : context_.peers.ListLinkedIds(context_.server_id())) {
       // After a failure, the marker asks again when it needs the answer.
       tasks_.Spawn(marker_.GetForeignVersionLimit(peer), [](const Result<Version>& /*limit*/) {});
     }

@@ -1,5 +1,7 @@
 #include "redundancy/catch_up/scan_service.h"
 
+#include <set>
+
 #include "redundancy/failover/shard_service.h"
 #include "redundancy/task_helpers.h"
 
@@ -50,10 +52,30 @@ class ScanPageBuilder {
       }
     }
     if (!reply_.next && files.size() == limit) reply_.next = ScanCursor{files.back().file + 1};
+    if (!request_.is_stale && context_.peers.GetServerCount() > kMaxOwnLookupServerCount)
+      SF_CO_RETURN_IF_ERROR(co_await RemoveForeignFiles());
     const auto check_layout = [this](std::size_t index) {
       return CheckLayout(reply_.files[index]);
     };
     co_return co_await TryForEach(reply_.files.size(), limit, check_layout);
+  }
+
+  // In a large cluster, most files of this server lack the requester.
+  Task<Status> RemoveForeignFiles() {
+    std::set<FileId> foreign_files;
+    const auto check_file = [&](std::size_t index) -> Task<Status> {
+      const ScannedFile& scanned = reply_.files[index];
+      if (scanned.state.is_deleted) co_return Status();
+      const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);
+      if (layout.ok() && !IsInServerSet(**layout, request_.requester.server))
+        foreign_files.insert(scanned.file);
+      co_return layout.status().code() == ESTALE ? Status() : layout.status();
+    };
+    SF_CO_RETURN_IF_ERROR(
+        co_await TryForEach(reply_.files.size(), context_.options.page_size, check_file));
+    std::erase_if(reply_.files,
+                  [&](const ScannedFile& scanned) { return foreign_files.contains(scanned.file); });
+    co_return Status();
   }
 
   Task<Status> CheckLayout(ScannedFile& scanned) {

@@ -7,6 +7,10 @@
 
 namespace stripeflow {
 
+// With more servers than a default file has stripes, a scan after a crash leaves out the files that
+// exclude the requester.
+inline constexpr std::size_t kMaxOwnLookupServerCount = 64;
+
 // Asks `peer` for a ScanReply without files. Needs a PendingRepair.
 Task<Result<ScanReply>> FetchScanSummary(RedundancyContext& context, ServerId peer,
                                          Duration timeout);

@@ -18,6 +18,12 @@ void PeerTable::Update(const ClusterView& view) {
   router_.UpdateChannels();
 }
 
+std::vector<ServerId> PeerTable::ListLinkedIds(ServerId server) const {
+  std::vector<ServerId> ids = ListIds();
+  std::erase_if(ids, [&](ServerId id) { return !view_.MayShareFile(server, id); });
+  return ids;
+}
+
 std::vector<ServerId> PeerTable::ListIds() const {
   std::vector<ServerId> ids;
   ids.reserve(view_.servers.size());

@@ -56,6 +56,8 @@ class PeerTable {
     return Contains(server) && view_.FindServer(server)->is_live;
   }
   std::vector<ServerId> ListIds() const;
+  // Those that may share a file with `server`, which is one of them.
+  std::vector<ServerId> ListLinkedIds(ServerId server) const;
   std::size_t GetServerCount() const { return view_.servers.size(); }
 
   // Whether `server` keeps a live disk for a lease, but accepts no connection from this server and
