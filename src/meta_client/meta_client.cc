@@ -220,10 +220,12 @@ Task<Status> MetaClient::FetchView(TimePoint deadline) {
   });
   const std::uint64_t request_number = ++view_request_count_;
   const TimePoint request_time = loop_.Now();
-  const GetClusterViewRequest request;
-  SF_CO_ASSIGN_OR_RETURN(ClusterView view, co_await Call(request, deadline));
-  clock_.AddSample(view.service_time_ns, request_time);
-  UpdateView(std::move(view));
+  const auto known_view = view_ ? view_ : std::make_shared<const ClusterView>();
+  const GetClusterViewRequest request{known_view->revision};
+  SF_CO_ASSIGN_OR_RETURN(ClusterView update, co_await Call(request, deadline));
+  clock_.AddSample(update.service_time_ns, request_time);
+  if (!view_ || update.revision > view_->revision)
+    UpdateView(known_view->ApplyUpdate(std::move(update)));
   view_request_number_ = request_number;
   view_request_time_ = request_time;
   co_return Status();

@@ -81,7 +81,10 @@ Task<Status> Membership::SendHeartbeat(bool is_recovered) {
   witness_.NoteReply(reply);
   heartbeat_position_ = std::max(heartbeat_position_, request.progress.position);
   if (reply.view && reply.view->revision > view_.revision) {
-    view_ = std::move(*reply.view);
+    // A concurrent heartbeat has replaced the view that the update refers to.
+    if (reply.view->base_revision != 0 && reply.view->base_revision != view_.revision)
+      co_return co_await SendHeartbeat(is_recovered);
+    view_ = view_.ApplyUpdate(std::move(*reply.view));
     on_view_(view_);
   }
   lease_.ExtendTo(send_time + lease_duration);

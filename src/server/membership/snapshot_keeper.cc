@@ -20,10 +20,11 @@ constexpr Duration kMinClusterSaveInterval = 20ms;
 
 Task<> SnapshotKeeper::ReportToRestores(const Store& store) {
   EventLoop& loop = meta_.loop();
-  const GetClusterViewRequest view_request;
+  GetClusterViewRequest view_request;
   while (true) {
     co_await SleepFor(loop, kRetryDelay);
     const auto view = co_await meta_.Call(view_request, loop.Now() + kCallTimeout);
+    if (view.ok()) view_request.known_revision = view->revision;
     if (!view.ok() || view->restore_state != RestoreState::kPending) continue;
     // An empty directory may be a mount point without its disk, which would know more.
     const std::optional<StoreIdentity> identity = store.GetIdentity();
