@@ -25,6 +25,8 @@ Json DescribeServer(const ServerSnapshot& server) {
                       {"address", server.info.address}, {"incarnation", server.info.incarnation},
                       {"is_slow", server.IsSlow()},     {"is_draining", server.info.is_draining}};
   description["is_short_of_space"] = server.info.is_short_of_space;
+  description["placement_weight"] = 1.0 * server.info.placement_weight / kMeanPlacementWeight;
+  if (server.info.pool != kNoPool) description["pool"] = server.info.pool;
   description["failure_domain"] = server.info.domain.configured_name;
   if (server.info.IsActing()) description["acting_owner"] = server.info.shard.acting_owner;
   if (!server.status.ok()) {

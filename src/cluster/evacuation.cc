@@ -100,7 +100,8 @@ Status CheckFreeSpace(const ClusterSnapshot& snapshot, const SpaceDemand& demand
 
 Status CheckOtherDomainsHaveDisks(const ClusterSnapshot& snapshot, ServerId drained) {
   for (const ServerSnapshot& server : snapshot.servers) {
-    if (LacksDisk(server.info) && !snapshot.view.ShareFailureDomain(server.info.id, drained)) {
+    if (LacksDisk(server.info) && snapshot.view.MayShareFile(server.info.id, drained) &&
+        !snapshot.view.ShareFailureDomain(server.info.id, drained)) {
       return MakeUnhealthyServerError(server);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "etcd/key_value_store.h"
+#include "meta/placement/pool_limits.h"
 #include "monitoring/metric_list.h"
 #include "net/credentials.h"
 #include "net/network.h"
@@ -30,6 +31,7 @@ struct MetaServiceOptions {
   // These are not stored. Give all services of a cluster the same values.
   bool has_failover = true;                       // Ignored without parity.
   Duration rebuild_delay = kDefaultRebuildDelay;  // From a failover to the start of the rebuild.
+  PoolLimits pool_limits;
   // Whether each live storage server has an EtcdPositionKeeper, which a change must wait for.
   bool expects_position_keepers = false;
   // The event log is compacted when more events than this are older than a lease duration.

@@ -35,12 +35,13 @@ bool ShareFailureDomain(const ClusterView& view, const Layout& layout, ServerId 
 // registration. The others may be absent too.
 std::size_t GetFailoverWitnessCount(const ClusterView& view, std::size_t other_domain_count);
 
-// Returns `server` and the servers of `view` for which `is_lost` holds.
+// Returns `server`, and those that may share a file with it and for which `is_lost` holds.
 template <typename Predicate>
 std::vector<ServerId> ListLostServers(const ClusterView& view, ServerId server, Predicate is_lost) {
   std::vector<ServerId> servers = {server};
   for (const ServerInfo& other : view.servers) {
-    if (other.id != server && is_lost(other)) servers.push_back(other.id);
+    if (other.id != server && is_lost(other) && view.MayShareFile(server, other.id))
+      servers.push_back(other.id);
   }
   return servers;
 }

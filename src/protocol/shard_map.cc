@@ -38,15 +38,17 @@ bool CanWriteWithout(const ClusterView& view, ServerId shard) {
   const bool has_one_domain = view.CountDomains() == 1;  // Then each disk counts as one.
   std::set<DomainId> domains;
   for (const ServerInfo& server : view.servers) {
-    if (server.id == shard || !server.HasLiveDisk()) continue;
+    if (server.id == shard || !server.HasLiveDisk() || !view.MayShareFile(shard, server.id))
+      continue;
     domains.insert(has_one_domain ? server.id : server.GetDomain());
   }
   return domains.size() > GetLossBudget(view);
 }
 
 bool IsOtherServerRepairing(const ClusterView& view, ServerId shard) {
-  return std::ranges::any_of(view.servers, [shard](const ServerInfo& server) {
-    return server.id != shard && server.needs_repair && server.HasLiveDisk();
+  return std::ranges::any_of(view.servers, [&](const ServerInfo& server) {
+    return server.id != shard && server.needs_repair && server.HasLiveDisk() &&
+           view.MayShareFile(shard, server.id);
   });
 }
 
@@ -60,15 +62,15 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard) {
     if (server.IsActing() && server.expired_revision == 0)
       ++shard_counts[server.shard.acting_owner];
   }
-  // The shard's own domain may be about to fail too. The hash spreads shards that expire together,
-  // and keeps the choice stable among views.
-  // An acting owner that has given up cannot reach some server. The choice then varies with the
-  // epoch, and less with the load, so that it does not alternate between the ends of one link.
+  // The shard's own domain may be about to fail too, and a failure in another pool must not stop
+  // it. The hash spreads shards that expire together, and keeps the choice stable among views. An
+  // acting owner that has given up cannot reach some server. The choice then varies with the epoch,
+  // and less with the load, so that it does not alternate between the ends of one link.
   const bool has_given_up = info->IsActing() && info->unfit_revision != 0;
   const std::uint64_t salt = has_given_up ? MixBits(info->incarnation) : 0;
   const auto get_rank = [&](ServerId server) {
     return std::tuple(has_given_up && view.ShareFailureDomain(server, info->shard.acting_owner),
-                      view.ShareFailureDomain(server, shard),
+                      view.ShareFailureDomain(server, shard), view.GetPool(server) != info->pool,
                       shard_counts[server] / (has_given_up ? kCoarseShardCount : 1),
                       MixBits((std::uint64_t{shard} << 32U | server) + salt));
   };

@@ -11,14 +11,15 @@ namespace stripeflow {
 // and not rebuilt, or it was found stale and is being repaired.
 bool LacksDisk(const ServerInfo& server);
 
-// Whether parity covers the absence of the disk of `shard`, together with all other absences.
+// Whether parity covers the absence of the disk of `shard`, together with those of the servers that
+// may share a file with it.
 bool CanFailOver(const ClusterView& view, ServerId shard);
 
 // Whether writes, which need two failure domains, could continue without the disk of `shard`.
 bool CanWriteWithout(const ClusterView& view, ServerId shard);
 
-// Whether a server other than `shard` has a pending repair. Data may lack parity until it ends, so
-// `shard` should not take its disk out of service voluntarily.
+// Whether a server that may share a file with `shard` has a pending repair. Data may lack parity
+// until it ends, so `shard` should not take its disk out of service voluntarily.
 bool IsOtherServerRepairing(const ClusterView& view, ServerId shard);
 
 // The server that should start an acting owner for `shard` now, or kNoServer.

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "meta/membership/failure_domains.h"
+#include "meta/placement/pool_records.h"
+#include "meta/placement/weights.h"
 #include "meta/restore/awaited_servers.h"
 #include "meta/restore/skipped_files.h"
 
@@ -53,6 +55,9 @@ Task<Status> ViewCache::Reload() {
                                    kSkippedFiles.GetRange(),
                                    kCapacities.GetRange(),
                                    kAwaitedServers.GetRange(),
+                                   {kPoolsKey},
+                                   {kPoolLinksKey},
+                                   {kWeightsKey},
                                    {kRestoreKey}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
@@ -101,6 +106,9 @@ Task<Status> ViewCache::Reload() {
   SF_CO_RETURN_IF_ERROR(AddDomains(result.ranges[3], result.ranges[4], view));
   SF_CO_RETURN_IF_ERROR(AddSkippedFiles(result.ranges[8], view));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges.back()));
+  SF_CO_RETURN_IF_ERROR(
+      AddPools(result.ranges[11], result.ranges[12], restore.value.generation, view));
+  SF_CO_RETURN_IF_ERROR(AddWeights(result.ranges[13], view));
   if (restore.exists()) {
     view.retained_ids = restore.value.retained_ids;
     view.restore_state =
@@ -116,6 +124,7 @@ Task<Status> ViewCache::Reload() {
       restart_time_ = clock_.Now();
     }
   }
+  history_.AddView(*view_, view);
   view_ = std::make_shared<const ClusterView>(std::move(view));
   co_return Status();
 }

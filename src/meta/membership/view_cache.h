@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "meta/key_value/operation.h"
+#include "meta/membership/view_history.h"
 
 namespace stripeflow::meta {
 
@@ -24,6 +25,10 @@ class ViewCache {
   }
   // The same, as of a read from `store`, which may be an operation's snapshot.
   Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView(KeyValueStore& store);
+  // The cached view, as an update to that of `known_revision` if possible.
+  ClusterView MakeUpdate(Revision known_revision) const {
+    return history_.MakeUpdate(*view_, known_revision);
+  }
   // Whether a restarted server has become live within the last `duration`.
   bool HasRestartWithin(Duration duration) const {
     return restart_time_ && clock_.Now() - *restart_time_ < duration;
@@ -39,6 +44,7 @@ class ViewCache {
   TimePoint recovery_end_time_;
   KeyValueStore& store_;
   std::shared_ptr<const ClusterView> view_;
+  ViewHistory history_;
   Semaphore reload_mutex_;
 };
 

@@ -1,6 +1,7 @@
 #include "meta/namespace/migration_manager.h"
 
 #include "meta/locks/lock_pages.h"
+#include "meta/placement/pool_records.h"
 #include "meta/restore/rollback_guard.h"
 #include "meta/restore/skipped_files.h"
 
@@ -61,6 +62,7 @@ Task<Result<FileInfo>> ReadCopy(Operation& operation, const ReplaceFileRequest& 
   if (copy.status().code() == ESTALE && request.creates_copy && request.copy > kRootDirectoryId) {
     FileInfo created{.id = request.copy, .layout = request.origin.layout};
     SF_CO_RETURN_IF_ERROR(co_await NoteRecoveredCopy(operation, created, request.origin.revision));
+    SF_CO_RETURN_IF_ERROR(co_await MergePools(operation));
     co_return created;
   }
   SF_CO_RETURN_IF_ERROR(copy);

@@ -1,10 +1,10 @@
 #include "meta/namespace/placement.h"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
-#include "base/mix_bits.h"
+#include "meta/placement/pool_plan.h"
+#include "meta/placement/server_selection.h"
 #include "protocol/lost_domains.h"
 #include "protocol/placement.h"
 #include "protocol/shard_map.h"
@@ -20,23 +20,19 @@ std::size_t GetSpareCount(const ClusterView& view) {
   return view.settings.redundancy == Redundancy::kParity ? GetLossBudget(view) + 2 : 1;
 }
 
-// Consecutive files start one stripe width apart, so they overlap little. The step is coprime to
-// `server_count`, so every server starts equally many.
-std::size_t GetStartIndex(FileId id, std::size_t stripe_count, std::size_t server_count) {
-  std::size_t step = stripe_count;
-  while (std::gcd(step, server_count) != 1) ++step;
-  return id % server_count * step % server_count;
-}
-
 // A write needs a domain for its data and for each parity, also after the losses that parity
 // covers.
 std::size_t GetMinDomainCount(const ClusterView& view) { return 2 * GetLossBudget(view) + 1; }
 
-// Keeps the servers that are short of space if the others have too few domains.
-void RemoveFullServers(const ClusterView& view, std::vector<ServerId>& servers) {
+// Keeps the servers that are short of space if the others have too few domains. If they are the
+// majority, and the weights can fill all servers together, the others would only be a bottleneck.
+void RemoveFullServers(const ClusterView& view, std::size_t stripe_count,
+                       std::vector<ServerId>& servers) {
   std::vector<ServerId> others = servers;
   std::erase_if(others, [&](ServerId id) { return view.FindServer(id)->is_short_of_space; });
   if (others.size() == servers.size()) return;
+  if (2 * others.size() <= servers.size() && AreWeightsEffective(view, servers, stripe_count))
+    return;
   const Placement placement(view, {.servers = servers, .redundancy = view.settings.redundancy});
   const std::size_t min_count =
       view.settings.redundancy == Redundancy::kParity ? GetMinDomainCount(view) : 1;
@@ -60,13 +56,15 @@ std::size_t CountDomains(const ClusterView& view, const Layout& layout) {
 }
 
 bool MayBecomeUsable(const ServerInfo& server) {
-  return !server.HasLiveDisk() && !server.is_draining && !server.shard.is_retired;
+  return !server.HasLiveDisk() && !server.is_draining && !server.shard.is_retired &&
+         server.pool != kNoPool;
 }
 
 // A layout is permanent, so it has room for the servers that may return. One that is not rebuilt
 // yet counts as a loss in the file, and is added only if later writes may need its domain.
 void AddAbsentSpares(const ClusterView& view, Layout& layout) {
   const std::size_t max_size = layout.stripe_count + GetSpareCount(view);
+  const PoolSet pools = GetPools(view, layout);
   for (const ServerInfo& server : view.servers) {
     if (!MayBecomeUsable(server)) continue;
     // A truncate needs every spare, and would wait for this one without a limit.
@@ -76,7 +74,8 @@ void AddAbsentSpares(const ClusterView& view, Layout& layout) {
     layout.servers.push_back(server.id);
     const bool adds_missing_domain =
         domain_count < GetMinDomainCount(view) && CountDomains(view, layout) > domain_count;
-    const bool fills_spare = server.shard.is_rebuilt && layout.servers.size() <= max_size;
+    const bool fills_spare = server.shard.is_rebuilt && layout.servers.size() <= max_size &&
+                             (pools & MakePoolSet(server.pool)) != 0;
     if (!adds_missing_domain && !fills_spare) layout.servers.pop_back();
   }
 }
@@ -122,9 +121,11 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
   SF_RETURN_IF_ERROR(ValidateStriping({stripe_size, stripe_count}));
   std::vector<ServerId> usable;
   for (const ServerInfo& server : view.servers) {
-    if (server.HasLiveDisk() && !server.is_draining) usable.push_back(server.id);
+    if (server.HasLiveDisk() && !server.is_draining && server.pool != kNoPool)
+      usable.push_back(server.id);
   }
-  RemoveFullServers(view, usable);
+  if (stripe_count == 0) stripe_count = kDefaultStripeCount;
+  RemoveFullServers(view, stripe_count, usable);
   const std::size_t required_count =
       layout.redundancy == Redundancy::kParity ? GetLossBudget(view) + 1 : 1;
   if (usable.size() < required_count) {
@@ -133,19 +134,10 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
                      "cluster has {}",
                      required_count, usable.size());
   }
-  layout.stripe_count = std::min(stripe_count != 0 ? stripe_count : kDefaultStripeCount,
-                                 static_cast<std::uint32_t>(usable.size()));
+  layout.stripe_count = std::min(stripe_count, static_cast<std::uint32_t>(usable.size()));
+  usable = SelectServers(view, id, usable, layout.stripe_count, GetMinDomainCount(view));
   const std::size_t set_size =
       std::min({layout.stripe_count + GetSpareCount(view), usable.size(), kMaxServerSetSize});
-  const std::size_t start_index = GetStartIndex(id, layout.stripe_count, usable.size());
-  usable = InterleaveDomains(view, std::move(usable));
-  // clang 14 cannot compile the std::ranges::subrange that std::ranges::rotate returns.
-  std::rotate(usable.begin(), usable.begin() + start_index, usable.end());
-  // A lost server's data is rebuilt on the spares, so they must not always be its neighbors.
-  if (set_size < usable.size()) {
-    const auto others = usable.begin() + layout.stripe_count;
-    std::rotate(others, others + MixBits(id) % (usable.size() - layout.stripe_count), usable.end());
-  }
   layout.servers.assign(usable.begin(), usable.begin() + set_size);
   if (layout.redundancy != Redundancy::kParity) return layout;
   const bool has_domains = view.CountDomains() != 1;

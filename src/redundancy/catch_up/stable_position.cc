@@ -43,7 +43,7 @@ LogPosition StablePosition::SamplePosition() {
 // Liveness and elapsed time prove nothing: while the metadata service is down, no server publishes
 // its position and none is reported as down.
 Task<> StablePosition::Advance(LogPosition position) {
-  const ProgressBarrierRequest request;
+  const ProgressBarrierRequest request{context_.server_id()};
   const auto reply = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
   if (!reply.ok() || (candidate_ && candidate_->barrier > reply->passed_barrier)) co_return;
   const std::optional<Candidate> passed =

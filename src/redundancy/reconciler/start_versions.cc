@@ -26,7 +26,7 @@ Task<Result<LastVersionReply>> StartVersions::HandleLastVersion(LastVersionReque
 Task<> StartVersions::FetchVersionsPeriodically() {
   while (true) {
     co_await SleepFor(context_.loop, kHeartbeatInterval);
-    std::vector<ServerId> homes = context_.peers.ListIds();
+    std::vector<ServerId> homes = context_.peers.ListLinkedIds(context_.server_id());
     std::erase_if(homes, [this](ServerId home) {
       return home == context_.server_id() || versions_.contains(home) ||
              !context_.peers.IsLive(home);

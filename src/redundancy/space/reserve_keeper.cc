@@ -3,6 +3,18 @@
 #include "redundancy/store_access.h"
 
 namespace stripeflow {
+namespace {
+
+// A lost domain is rebuilt within its pool. Returns nullopt if that is the whole cluster.
+std::optional<ClusterView> RestrictToPool(const ClusterView& view, PoolId pool) {
+  if (view.pool_links.empty() || pool == kNoPool) return std::nullopt;
+  ClusterView pool_view = view;
+  std::erase_if(pool_view.servers,
+                [pool](const ServerInfo& server) { return server.pool != pool; });
+  return pool_view;
+}
+
+}  // namespace
 
 ReserveKeeper::ReserveKeeper(RedundancyContext& context)
     : context_(context), copied_bytes_(context.store.GetVariable(Variable::kRebuildCopiedBytes)) {
@@ -12,7 +24,10 @@ ReserveKeeper::ReserveKeeper(RedundancyContext& context)
 }
 
 void ReserveKeeper::UpdateLimit() {
-  const ClusterView& view = context_.peers.view();
+  const ClusterView& cluster_view = context_.peers.view();
+  if (std::exchange(view_revision_, cluster_view.revision) != cluster_view.revision)
+    pool_view_ = RestrictToPool(cluster_view, cluster_view.GetPool(context_.server_id()));
+  const ClusterView& view = pool_view_ ? *pool_view_ : cluster_view;
   const StoreStatistics space = context_.store.GetStatistics();
   min_used_bytes_ = std::min(min_used_bytes_, space.used_bytes);
   if (std::ranges::none_of(view.servers, &ServerInfo::HasAbsentDisk)) {

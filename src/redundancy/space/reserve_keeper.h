@@ -22,6 +22,8 @@ class ReserveKeeper {
   std::uint64_t copied_bytes_;                 // Since a disk has become absent.
   std::uint64_t min_used_bytes_ = UINT64_MAX;  // In that time.
   double client_fraction_ = 0;
+  Revision view_revision_ = 0;  // Of `pool_view_`.
+  std::optional<ClusterView> pool_view_;
   TaskScope tasks_;
 };
 

@@ -46,6 +46,7 @@ class PositionQuery {
   Task<LogPosition> Run() {
     for (const ServerInfo& peer : registration_.view.servers) {
       if (peer.id == options_.server_id || IsExempt(&peer)) continue;
+      if (!registration_.view.MayShareFile(options_.server_id, peer.id)) continue;
       pending_peers_.insert(peer.id);
       queries_.Spawn(QueryDirectly(peer.id));
       queries_.Spawn(QueryThroughRelays(peer.id));

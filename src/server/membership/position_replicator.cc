@@ -51,6 +51,8 @@ void PositionReplicator::NoteViewChange() {
     if (server.id < server_id_) ++own_index;
     const DomainId domain = cluster_domains.GetDomain(server.id);
     if (!server.HasLiveDisk() || domain == cluster_domains.GetDomain(server_id_)) continue;
+    // A restart asks only the linked pools, and a link to another pool may end.
+    if (server.pool != view.GetPool(server_id_) || server.pool == kNoPool) continue;
     peers_.push_back({server.id, domain});
     domains.insert(domain);
   }
