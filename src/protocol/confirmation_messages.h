@@ -13,15 +13,23 @@ struct ConfirmFragments {
   SF_FIELDS(fragments)
 };
 
-struct FindGroupReply {
-  bool has_group = false;  // A placeholder counts.
-  // The receiver has lost records, or its process may be younger than the fragment.
-  bool may_have_lost_group = false;
-  SF_FIELDS(has_group, may_have_lost_group)
+struct FoundRow {
+  GroupId id = 0;
+  bool has_single_member = false;        // A mirror or a placeholder.
+  std::vector<ServerId> member_servers;  // The homes and delegates.
+  SF_FIELDS(id, has_single_member, member_servers)
 };
 
-// From a home: whether the receiver holds a group with the fragment `key`. kRetryError if the
-// receiver's disk is absent, and kFencedError if `home_incarnation` is superseded.
+struct FindGroupReply {
+  std::vector<FoundRow> rows;
+  // The receiver's disk is absent or has lost records, or its process may be younger than the
+  // fragment.
+  bool may_have_lost_group = false;
+  SF_FIELDS(rows, may_have_lost_group)
+};
+
+// From a home: which rows with the fragment `key` the receiver holds. kFencedError if
+// `home_incarnation` is superseded.
 struct FindGroupRequest {
   static constexpr MessageType kType = 106;
   using Reply = FindGroupReply;
@@ -34,14 +42,26 @@ struct FindGroupRequest {
   SF_FIELDS(file, key, home_incarnation, fences_groups)
 };
 
-// From a home: the receiver fetches `member` from it, and stores it as a group with one member.
+// From a home that revokes the fragment `key`: frees a row whose group has never had all its rows.
+struct FreeRowRequest {
+  static constexpr MessageType kType = 410;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  FragmentKey key;
+  Incarnation home_incarnation = 0;
+  GroupId group = 0;
+  SF_FIELDS(file, key, home_incarnation, group)
+};
+
+// From a home: the receiver fetches `member` from it, and stores it as one row of a group of one.
 struct MirrorRequest {
   static constexpr MessageType kType = 107;
   using Reply = EmptyReply;
   FileId file = 0;
   Incarnation home_incarnation = 0;
   GroupMember member;
-  SF_FIELDS(file, home_incarnation, member)
+  GroupId group = 0;
+  SF_FIELDS(file, home_incarnation, member, group)
 };
 
 struct LastVersionReply {

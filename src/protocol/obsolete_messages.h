@@ -27,8 +27,8 @@ struct ObsoleteMember {
 inline constexpr std::size_t kMaxObsoleteKeyCount = 4096;
 
 struct ObsoleteReply {
-  std::vector<std::uint8_t> has_group;  // One for each of `queried_keys`.
-  SF_FIELDS(has_group)
+  std::vector<GroupId> groups;  // One for each of `queried_keys`, or 0 if the holder has none.
+  SF_FIELDS(groups)
 };
 
 // Every server is a home and a holder, so one call carries all that it has for another.

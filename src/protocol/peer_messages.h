@@ -76,7 +76,7 @@ struct ScanRequest {
 };
 
 // The reply's payload is the fragment, which the holder reconstructs from its parity. ENOENT if no
-// group has the fragment, EIO if the parity or another member is lost.
+// group has the fragment, EIO if more of it is lost than its rows cover.
 struct ReconstructRequest {
   static constexpr MessageType kType = 65;
   using Reply = EmptyReply;
@@ -222,7 +222,7 @@ inline constexpr std::size_t kDigestBucketCount = 64;
 
 struct DigestReply {
   // The hashes of the server's own fragments' keys, less those of its groups' members. Over the
-  // server set they add up to 0 if the fragments and the members are the same.
+  // server set they add up to 0 if each fragment is in all rows of exactly one group.
   std::array<std::uint64_t, kDigestBucketCount> digests{};
   // The server has no fragment or member from the end of these buckets to this local offset.
   std::uint64_t next_offset = kEndOfFile.offset;
@@ -279,7 +279,8 @@ struct PassToken {
   // A hash of the acting owners whose disks are absent, with their incarnations; 0 if there is
   // none.
   std::uint64_t absence_id = 0;
-  SF_FIELDS(file, id, dependencies, absence_id)
+  bool has_several_absent_domains = false;
+  SF_FIELDS(file, id, dependencies, absence_id, has_several_absent_domains)
 };
 
 struct WindowFragment {
@@ -414,20 +415,21 @@ struct TrimRequest {
 struct ParitySource {
   ServerId holder = 0;
   FragmentKey member;
-  SF_FIELDS(holder, member)
+  GroupId group = 0;  // The same row as the one that is built.
+  SF_FIELDS(holder, member, group)
 };
 
-// Makes the holder fetch the members, and store their parity as a new group.
+// Makes the holder fetch the members, and store one row of a new group.
 struct BuildGroupRequest {
   static constexpr MessageType kType = 73;
   using Reply = EmptyReply;
   PassToken token;
+  // Below kPlaceholderIdLimit, the only member is lost. Its descriptor is kept with parity that
+  // fails its checksum, so that the home still knows of the loss after losing its disk.
+  GroupId group = 0;
   std::vector<GroupMember> members;
-  // The only member is lost. Its descriptor is kept with parity that fails its checksum, so that
-  // the home still knows of the loss after losing its disk.
-  bool is_placeholder = false;
   std::vector<ParitySource> sources;
-  SF_FIELDS(token, members, is_placeholder, sources)
+  SF_FIELDS(token, group, members, sources)
 };
 
 struct FreeRequest {

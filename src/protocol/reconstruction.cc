@@ -22,10 +22,10 @@ Task<Result<ByteVector>> FetchMember(const GroupMember& member, const FragmentFe
   co_return delegated;
 }
 
-Task<Status> AddMemberToRow(const GroupMember& member, std::size_t member_index, std::size_t row,
-                            const FragmentFetcher& fetch, MutableByteView parity) {
-  SF_CO_ASSIGN_OR_RETURN(const ByteVector data, co_await FetchMember(member, fetch));
-  AddToParityRow(parity, row, member_index, data);
+Task<Status> AddTermToRow(const RowTerm& term, std::size_t row, const FragmentFetcher& fetch,
+                          MutableByteView parity) {
+  SF_CO_ASSIGN_OR_RETURN(const ByteVector data, co_await FetchMember(*term.member, fetch));
+  for (const std::size_t index : term.member_indexes) AddToParityRow(parity, row, index, data);
   co_return Status();
 }
 
@@ -106,13 +106,13 @@ const GroupMember* FindMember(const ParityGroup& group, const FragmentKey& key) 
   return found != group.members.end() ? &*found : nullptr;
 }
 
-Task<Status> AddMembersToRow(EventLoop& loop, std::span<const GroupMember> members, std::size_t row,
-                             std::size_t concurrency, const FragmentFetcher& fetch,
-                             MutableByteView parity) {
+Task<Status> AddTermsToRow(EventLoop& loop, std::span<const RowTerm> terms, std::size_t row,
+                           std::size_t concurrency, const FragmentFetcher& fetch,
+                           MutableByteView parity) {
   TaskGroup fetches(loop);
-  for (std::size_t index = 0; index < members.size(); ++index) {
+  for (const RowTerm& term : terms) {
     SF_CO_RETURN_IF_ERROR(co_await fetches.Wait(concurrency - 1));
-    fetches.Spawn(AddMemberToRow(members[index], index, row, fetch, parity));
+    fetches.Spawn(AddTermToRow(term, row, fetch, parity));
   }
   co_return co_await fetches.Wait();
 }

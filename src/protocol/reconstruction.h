@@ -27,12 +27,17 @@ const GroupMember* FindMember(const ParityGroup& group, const FragmentKey& key);
 // Returns the verified data of a fragment from one server.
 using FragmentFetcher = Function<Task<Result<ByteVector>>(ServerId, const Fragment&)>;
 
-// Adds the data of `members`, from their delegates or homes, to `parity`, which is at least as long
-// as each. Their indexes in `members` count as those in the group. At most `concurrency` members
-// are fetched at a time.
-Task<Status> AddMembersToRow(EventLoop& loop, std::span<const GroupMember> members, std::size_t row,
-                             std::size_t concurrency, const FragmentFetcher& fetch,
-                             MutableByteView parity);
+// The data of `member`, times the sum of the coefficients of `member_indexes`.
+struct RowTerm {
+  const GroupMember* member = nullptr;
+  std::vector<std::size_t> member_indexes;
+};
+
+// Fetches the members of `terms` from their delegates or homes, and adds the terms to `parity`,
+// which is at least as long as each. At most `concurrency` members are fetched at a time.
+Task<Status> AddTermsToRow(EventLoop& loop, std::span<const RowTerm> terms, std::size_t row,
+                           std::size_t concurrency, const FragmentFetcher& fetch,
+                           MutableByteView parity);
 
 struct ReconstructionSources {
   FragmentFetcher fetch;

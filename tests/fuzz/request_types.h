@@ -47,8 +47,8 @@ using ServerRequests = std::tuple<
     RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest,
     StoreCopyRequest, MergeStateRequest, RelocateRequest, ReachabilityRequest, RelayRequest,
     ObsoleteRequest, ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, LastVersionRequest,
-    MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
-    AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest,
+    MirrorRequest, FreeRowRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages,
+    SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest,
     ReleaseBufferedVersionRequest, FenceChangesRequest, StartRebuildRequest, SaveSnapshotRequest,
     GetSupportedFormatsRequest, GuaranteeRequest, RevokeGuaranteeRequest>;
 

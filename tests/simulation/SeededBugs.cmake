@@ -56,7 +56,7 @@ stripeflow_add_seeded_bug(read_lease_never_expires client/cache/cached_file.cc
   "send_time + kReadLeaseTerm}" "TimePoint::max()}")
 
 stripeflow_add_seeded_bug(obsolete_without_parity redundancy/reclamation/obsolete_exchange.cc
-  "reply->has_group[index] != 0" "true")
+  "reply->groups[index] != 0" "true")
 
 stripeflow_add_seeded_bug(group_freed_with_live_member redundancy/reclamation/obsolete_groups.cc
   "group->obsolete_mask == group->GetFullMask()" "true")

@@ -25,7 +25,7 @@ std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState&
     for (const GroupMember& member : held.group.members) {
       const auto used = servers.find(member.fragment.GetKey());
       if (used == servers.end()) continue;
-      used->second.push_back(held.holder);
+      for (const HeldRow& row : held.rows) used->second.push_back(row.holder);
       for (const GroupMember& other : held.group.members) {
         const auto known = state.fragments.find(other.fragment.GetKey());
         if (&other == &member || known == state.fragments.end()) continue;
@@ -64,9 +64,9 @@ std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState&
     if (!std::ranges::all_of(delegates, is_full)) std::erase_if(choices, is_full);
     if (choices.empty()) choices = delegates;
     const FragmentEntry& entry = state.fragments.at(key).entry;
-    const bool leaves_no_holder =
-        entry.state == FragmentState::kRemote &&
-        state.placement.ExcludeDomains(candidates, {key.home, entry.delegate}).empty();
+    const bool leaves_no_holder = entry.state == FragmentState::kRemote &&
+                                  state.placement.CountDomains(state.placement.ExcludeDomains(
+                                      candidates, {key.home, entry.delegate})) < state.parity_count;
     orders.push_back({key, ChooseByFreeSpace(loop, choices, state.spare_bytes), leaves_no_holder});
   }
   return orders;

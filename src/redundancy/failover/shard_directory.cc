@@ -26,7 +26,7 @@ std::vector<StoredFragment> ToStoredFragments(FragmentMap entries) {
   return fragments;
 }
 
-// ShardLister sets the hint only if it has listed a group.
+// ShardLister sets the hint only if it has listed a whole group.
 bool LacksGroup(const FragmentEntry& entry) { return entry.fragment.holder_hint == kNoServer; }
 
 }  // namespace

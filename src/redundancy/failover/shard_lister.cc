@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "protocol/lost_domains.h"
+#include "protocol/placement.h"
 #include "redundancy/repair/damage_marker.h"
 
 namespace stripeflow {
@@ -26,7 +27,8 @@ struct ShardLister::Collection {
   }
 
   MergedListing merged;
-  std::vector<ServerId> lacking_servers;  // Apart from those in `losses`.
+  std::map<FragmentKey, std::vector<ServerId>> holders;  // Of the rows that have each entry.
+  std::vector<ServerId> lacking_servers;                 // Apart from those in `losses`.
   LossMap losses;
   Status status;
   std::set<ServerId> pending_servers;
@@ -38,9 +40,12 @@ struct ShardLister::Collection {
 void MergeEntry(FragmentMap& entries, const FragmentEntry& entry) {
   const auto [known, is_new] = entries.try_emplace(entry.fragment.GetKey(), entry);
   if (is_new) return;
-  ServerId& holder = known->second.fragment.holder_hint;
-  if (entry.state == FragmentState::kMissing || holder == kNoServer) {
-    holder = entry.fragment.holder_hint;
+  Fragment& fragment = known->second.fragment;
+  const bool has_hint =
+      entry.fragment.holder_hint != kNoServer || entry.fragment.second_holder_hint != kNoServer;
+  if (has_hint && (entry.state == FragmentState::kMissing || fragment.holder_hint == kNoServer)) {
+    fragment.holder_hint = entry.fragment.holder_hint;
+    fragment.second_holder_hint = entry.fragment.second_holder_hint;
   }
   if (known->second.state == FragmentState::kMissing) {
     known->second.state = entry.state;
@@ -146,6 +151,7 @@ Task<Result<MergedListing>> ShardLister::FinishCollection(const Layout& layout, 
     co_return MakeError(kRetryError, "shard={}: {}", shard_, collection.status.message());
   }
   SF_CO_RETURN_IF_ERROR(CheckComplete(layout, file, collection));
+  SetHolderHints(layout, collection);
   co_return std::move(collection.merged);
 }
 
@@ -162,6 +168,22 @@ Status ShardLister::CheckComplete(const Layout& layout, FileId file, Collection&
   servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
   return MakeError(kRetryError, "shard={} waits for the disks of servers=[{}]", shard_,
                    fmt::join(servers, ","));
+}
+
+void ShardLister::SetHolderHints(const Layout& layout, Collection& collection) const {
+  const ClusterView& view = peers_.view();
+  const Placement placement(view, layout);
+  const std::size_t budget = GetLossBudget(view);
+  // Once the budget is used up, a fragment has no further loss to survive.
+  const bool needs_one_row = CountLostDomains(view, layout, collection.lacking_servers) >= budget;
+  for (auto& [key, holders] : collection.holders) {
+    Fragment& fragment = collection.merged.entries.at(key).fragment;
+    const ServerId holder = holders.back();
+    if (budget > 1) holders = placement.ExcludeDomains(std::move(holders), {holder});
+    if (budget > 1 && !holders.empty()) fragment.second_holder_hint = holders.back();
+    const bool is_whole = budget == 1 || needs_one_row || !holders.empty();
+    (is_whole ? fragment.holder_hint : fragment.second_holder_hint) = holder;
+  }
 }
 
 void ShardLister::AddQuery(ServerId server, PendingQuery pending) {
@@ -272,9 +294,11 @@ Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& re
   if (listing.has_more_truncates) return true;
   merged.max_span = std::max(merged.max_span, listing.max_span);
   for (FragmentEntry entry : listing.entries) {
-    if (entry.state != FragmentState::kMissing) entry.fragment.holder_hint = kNoServer;
+    entry.fragment.holder_hint = entry.fragment.second_holder_hint = kNoServer;
     SF_RETURN_IF_ERROR(ValidateFragment(entry.fragment, peers_.view().settings.chunk_size));
     MergeEntry(merged.entries, entry);
+    if (entry.state == FragmentState::kMissing)
+      pending.collection->holders[entry.fragment.GetKey()].push_back(server);
   }
   if (!listing.next) return false;
   if (listing.entries.size() >= query.max_entry_count) {

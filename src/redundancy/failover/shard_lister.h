@@ -14,7 +14,8 @@ namespace stripeflow {
 using FragmentMap = std::map<FragmentKey, FragmentEntry>;
 
 // Adds `entry`, or what it tells of a known fragment: a group names the holder, a copy the
-// delegate. A listed fragment without a group has no `holder_hint`.
+// delegate. A listed fragment without a whole group has no `holder_hint`; the holder of a lone row
+// is then its `second_holder_hint`.
 void MergeEntry(FragmentMap& entries, const FragmentEntry& entry);
 
 // What the servers of a file know of one shard's fragments.
@@ -72,6 +73,8 @@ class ShardLister {
                                                Collection& collection);
   // kRetryError if both descriptors of a fragment may be missing from `collection`.
   Status CheckComplete(const Layout& layout, FileId file, Collection& collection) const;
+  // Call it after CheckComplete.
+  void SetHolderHints(const Layout& layout, Collection& collection) const;
   void AddQuery(ServerId server, PendingQuery pending);
   Task<> SendQueries(ServerId server);
   Task<> CheckPartition(ServerId server);

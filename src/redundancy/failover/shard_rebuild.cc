@@ -10,6 +10,7 @@
 #include "redundancy/file_cursor.h"
 #include "redundancy/reconciler/fragment_window.h"
 #include "redundancy/reconciler/reconcile_range.h"
+#include "redundancy/repair/repair_rounds.h"
 #include "redundancy/task_helpers.h"
 
 namespace stripeflow {
@@ -75,7 +76,13 @@ Task<> ShardRebuild::Run() {
       deferred_files.push_back(file);
     }
   };
-  co_await ForEachFileOfServer(context_, kConcurrentFileCount, rebuild_or_defer_file);
+  for (const LayoutFilter& is_in_round :
+       ListRepairRounds(context_.peers.view(), context_.server_id())) {
+    const auto visit_file = [&](const ListedFile& file) -> Task<> {
+      if (is_in_round(file.layout)) co_await rebuild_or_defer_file(file);
+    };
+    co_await ForEachFileOfServer(context_, kConcurrentFileCount, visit_file);
+  }
   const auto rebuild_deferred_file = [&](std::size_t index) {
     return rebuild_file(deferred_files[index]);
   };

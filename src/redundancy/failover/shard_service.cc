@@ -55,8 +55,8 @@ Task<Result<std::vector<FragmentEntry>>> ListPage(RedundancyContext& context, Fi
 // Asks the holder first, so that the data of a rebuild does not pass through the acting owner. Only
 // the acting owner's error says whether the fragment is lost.
 Task<Result<ByteVector>> RecoverFragment(PeerTable& peers, FileId file, const Fragment& fragment) {
-  const ServerId holder = fragment.holder_hint;
-  if (peers.Contains(holder) && peers.view().FindServer(holder)->HasLiveDisk()) {
+  for (const ServerId holder : {fragment.holder_hint, fragment.second_holder_hint}) {
+    if (!peers.Contains(holder) || !peers.view().FindServer(holder)->HasLiveDisk()) continue;
     Result<ByteVector> data = co_await FetchReconstruction(peers, holder, file, fragment, {});
     if (data.ok()) co_return data;
   }

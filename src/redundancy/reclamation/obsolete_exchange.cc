@@ -1,5 +1,6 @@
 #include "redundancy/reclamation/obsolete_exchange.h"
 
+#include "protocol/parity_code.h"
 #include "redundancy/store_access.h"
 
 namespace stripeflow {
@@ -172,22 +173,35 @@ void ObsoleteExchange::AddCandidate(FileId file, const OverwrittenFragment& over
   const FileFragmentKey fragment{file, overwritten.hidden.key};
   if (regrouped_.Contains(file, fragment.key)) return on_fallback_(fragment, write_time_);
   const TimePoint now = overwrite_time_ = context_.loop.Now();
-  const DeadFragment dead{overwritten.size, now, overwritten.hidden.holder,
-                          overwritten.planned_group};
+  const std::size_t parity_count = context_.settings.parity_count;
+  const DeadFragment dead{overwritten.size, now, overwritten.hidden.holders,
+                          overwritten.planned_group, parity_count};
   if (!dead_fragments_.try_emplace(fragment, dead).second) return;
+  const std::vector<HintedKey>& replacements = overwritten.replacements;
   const auto candidate = std::make_shared<Candidate>(
-      Candidate{file, overwritten.hidden, overwritten.replacements.size(),
-                now + kQueryTimeoutCount * context_.options.quiet_period});
-  for (const HintedKey& replacement : overwritten.replacements) {
-    Outbox* outbox = FindOutbox(replacement.holder);
-    if (outbox != nullptr) outbox->queries.push_back({replacement.key, candidate});
+      Candidate{file, overwritten.hidden, replacements.size() * parity_count,
+                now + kQueryTimeoutCount * context_.options.quiet_period,
+                std::vector<GroupId>(replacements.size())});
+  for (std::size_t index = 0; index < replacements.size(); ++index) {
+    for (const ServerId holder : GetHolders(replacements[index].holders)) {
+      Outbox* outbox = FindOutbox(holder);
+      if (outbox != nullptr) outbox->queries.push_back({replacements[index].key, candidate, index});
+    }
   }
+}
+
+// Rows of different groups do not decode together, so such a candidate expires.
+void ObsoleteExchange::RecordRow(const Query& query, GroupId id) {
+  Candidate& candidate = *query.candidate;
+  const GroupId first_row = std::exchange(candidate.first_rows[query.replacement_index], id);
+  if (first_row != 0 && first_row != GetOtherRowId(id)) return;
+  if (--candidate.unanswered_count == 0) ReportObsolete(candidate);
 }
 
 void ObsoleteExchange::ReportObsolete(const Candidate& candidate) {
   const FileFragmentKey fragment{candidate.file, candidate.hidden.key};
-  if (Outbox* outbox = FindOutbox(candidate.hidden.holder)) {
-    outbox->obsolete_keys.push_back(fragment);
+  for (const ServerId holder : GetHolders(candidate.hidden.holders)) {
+    if (Outbox* outbox = FindOutbox(holder)) outbox->obsolete_keys.push_back(fragment);
   }
   const auto dead = dead_fragments_.find(fragment);
   if (dead == dead_fragments_.end()) return;
@@ -199,9 +213,19 @@ void ObsoleteExchange::ReportObsolete(const Candidate& candidate) {
 
 void ObsoleteExchange::ReportToCollectors() {
   for (auto& [fragment, dead] : dead_fragments_) {
-    if (!dead.is_reported || !dead.planned_group || !IsUnavailable(dead.holder)) continue;
+    if (!dead.is_reported || !dead.planned_group) continue;
+    std::vector<ServerId> holders;
+    std::ranges::copy_if(GetHolders(dead.holders), std::back_inserter(holders),
+                         std::bind_front(&ObsoleteExchange::IsUnavailable, this));
+    if (holders.empty()) continue;
     Outbox* outbox = FindOutbox(dead.planned_group->collector);
-    if (outbox == nullptr || !DeferGroupFreeing(dead.holder, fragment)) continue;
+    const auto defer = [this, &member = fragment](ServerId holder) {
+      return DeferGroupFreeing(holder, member);
+    };
+    if (outbox == nullptr || !std::ranges::all_of(holders, defer)) continue;
+    // The collector's release replaces those of all `holders`.
+    if (dead.pending_release_count >= holders.size())
+      dead.pending_release_count -= holders.size() - 1;
     outbox->obsolete_members.push_back({fragment, *dead.planned_group});
     dead.planned_group.reset();
   }
@@ -251,7 +275,7 @@ Task<> ObsoleteExchange::SendOutbox(ServerId server) {
   const Result<ObsoleteReply> reply =
       co_await context_.peers.Call(server, request, kIndexCallTimeout);
   outbox.is_sending = false;
-  if (!reply.ok() || reply->has_group.size() != queries.size()) co_return;
+  if (!reply.ok() || reply->groups.size() != queries.size()) co_return;
   outbox.unanswered_call_time.reset();
   // The delay lets the homes free the members first.
   std::erase_if(outbox.deferred_jobs, [this](const JobKey& key) {
@@ -259,10 +283,10 @@ Task<> ObsoleteExchange::SendOutbox(ServerId server) {
                       kReleaseTimeoutCount * context_.options.quiet_period);
   });
   for (std::size_t index = 0; index < queries.size(); ++index) {
-    Candidate& candidate = *queries[index].candidate;
-    if (reply->has_group[index] != 0) {
-      if (--candidate.unanswered_count == 0) ReportObsolete(candidate);
-    } else if (context_.loop.Now() < candidate.deadline && FindOutbox(server) != nullptr) {
+    if (reply->groups[index] != 0) {
+      RecordRow(queries[index], reply->groups[index]);
+    } else if (context_.loop.Now() < queries[index].candidate->deadline &&
+               FindOutbox(server) != nullptr) {
       outbox.queries.push_back(std::move(queries[index]));
     }
   }
@@ -301,11 +325,19 @@ Task<Result<ObsoleteReply>> ObsoleteExchange::HandleObsolete(ObsoleteRequest req
   co_return reply;
 }
 
+bool ObsoleteExchange::RecordRelease(const FileFragmentKey& fragment) {
+  const auto dead = dead_fragments_.find(fragment);
+  if (dead == dead_fragments_.end()) return context_.settings.parity_count == 1;
+  std::size_t& count = dead->second.pending_release_count;
+  if (count > 0) --count;
+  return count == 0;
+}
+
 // It appends right after the check, and PassService waits for those appends before a new group.
 Task<> ObsoleteExchange::FreeFragments(std::vector<FileFragmentKey> fragments) {
   std::erase_if(fragments, [this](const FileFragmentKey& fragment) {
     return fragment.key.home != context_.server_id() ||
-           regrouped_.Contains(fragment.file, fragment.key);
+           regrouped_.Contains(fragment.file, fragment.key) || !RecordRelease(fragment);
   });
   std::vector<Record> records;
   records.reserve(fragments.size());

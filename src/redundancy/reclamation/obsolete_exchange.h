@@ -20,7 +20,9 @@ namespace stripeflow {
 // 3. It tells the old one's holder, which frees a group once all its members are obsolete.
 // 4. That holder tells the homes, which free the members that no pass has put into another group.
 //
-// If the holder does not answer, the group's collector takes its part in steps 3 and 4, and a pass
+// With two rows, the steps involve both holders. Each frees its own row.
+//
+// If a holder does not answer, the group's collector takes its part in steps 3 and 4, and a pass
 // frees the parity later.
 //
 // Being obsolete is permanent, so this needs no lock, and only the servers of those groups. All
@@ -49,8 +51,10 @@ class ObsoleteExchange {
   struct DeadFragment {
     std::uint64_t size = 0;
     TimePoint start_time;  // Of its current step.
-    ServerId holder = kNoServer;
+    HolderHints holders{};
     std::optional<PlannedGroup> planned_group;  // Reset by the report to its collector.
+    // Any release would do, but a row whose holder has missed a report needs the fragment's pass.
+    std::size_t pending_release_count = 0;
     bool is_reported = false;
   };
   // An overwritten fragment that waits for the parity of its replacements.
@@ -59,10 +63,12 @@ class ObsoleteExchange {
     HintedKey hidden;
     std::size_t unanswered_count = 0;
     TimePoint deadline;
+    std::vector<GroupId> first_rows;  // The first answer for each replacement, or 0.
   };
   struct Query {
     FragmentKey key;
     std::shared_ptr<Candidate> candidate;
+    std::size_t replacement_index = 0;
   };
   struct Outbox {
     std::deque<Query> queries;
@@ -89,6 +95,11 @@ class ObsoleteExchange {
   Task<> SearchSample();
   Task<> SearchFile(FileId file, std::span<const FragmentKey> keys);
   void AddCandidate(FileId file, const OverwrittenFragment& overwritten);
+  std::span<const ServerId> GetHolders(const HolderHints& hints) const {
+    return std::span(hints).first(context_.settings.parity_count);
+  }
+  // A holder has the row `id` with the fragment of `query`.
+  void RecordRow(const Query& query, GroupId id);
   void ReportObsolete(const Candidate& candidate);
   void ReportToCollectors();
   bool IsUnavailable(ServerId holder) const;
@@ -100,6 +111,8 @@ class ObsoleteExchange {
   Task<> SendOutbox(ServerId server);
   void ExpireDeadFragments(Duration query_timeout, Duration release_timeout);
   Task<Result<ObsoleteReply>> HandleObsolete(ObsoleteRequest request);
+  // Counts a release of `fragment`, and returns whether it was the last one.
+  bool RecordRelease(const FileFragmentKey& fragment);
   Task<> FreeFragments(std::vector<FileFragmentKey> fragments);
 
   RedundancyContext& context_;

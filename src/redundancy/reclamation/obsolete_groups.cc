@@ -21,9 +21,10 @@ ObsoleteGroups::ObsoleteGroups(RedundancyContext& context, ReleaseHandler on_rel
 Task<Result<ObsoleteReply>> ObsoleteGroups::HandleKeys(const ObsoleteRequest& request) {
   SF_CO_RETURN_IF_ERROR(co_await LoadGroups(request));
   ObsoleteReply reply;
-  reply.has_group.reserve(request.queried_keys.size());
+  reply.groups.reserve(request.queried_keys.size());
   for (const FileFragmentKey& member : request.queried_keys) {
-    reply.has_group.push_back(members_.contains(member));
+    const auto found = members_.find(member);
+    reply.groups.push_back(found != members_.end() ? found->second.group->id : 0);
   }
   GroupList obsolete_groups;
   for (const FileFragmentKey& member : request.obsolete_keys) {

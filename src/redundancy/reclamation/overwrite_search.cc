@@ -15,6 +15,10 @@ constexpr std::size_t kMaxExtentCount = 1 << 17;
 // One for the written fragments, one for those that they overlap, and one for their replacements.
 constexpr int kMaxQueryCount = 3;
 
+HintedKey GetHintedKey(const Fragment& fragment) {
+  return {fragment.GetKey(), {fragment.holder_hint, fragment.second_holder_hint}};
+}
+
 class OverlapAnalysis {
  public:
   OverlapAnalysis(const RangeSnapshot& snapshot, const std::vector<Extent>& ranges,
@@ -114,12 +118,12 @@ class OverlapAnalysis {
     const std::uint64_t visible_end =
         snapshot_.state.GetVisibleEnd(fragment.home, fragment.version);
     if (!IsFromClient(fragment) || visible_end < fragment.extents.back().end()) return false;
-    OverwrittenFragment overwritten{{fragment.GetKey(), fragment.holder_hint}, fragment.GetSize()};
+    OverwrittenFragment overwritten{GetHintedKey(fragment), fragment.GetSize()};
     overwritten.planned_group = fragment.planned_group;
     for (const std::size_t winner : winner_indexes_) {
       const Fragment& replacement = GetFragment(winner);
       if (replacement.version <= fragment.version || !IsFromClient(replacement)) return false;
-      overwritten.replacements.push_back({replacement.GetKey(), replacement.holder_hint});
+      overwritten.replacements.push_back(GetHintedKey(replacement));
     }
     overwrites_.fragments.push_back(std::move(overwritten));
     return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -7,10 +8,12 @@
 
 namespace stripeflow {
 
-// A fragment and the server that its writer chose for the parity.
+using HolderHints = std::array<ServerId, kMaxParityCount>;
+
+// A fragment and the servers that its writer chose for the rows of its group.
 struct HintedKey {
   FragmentKey key;
-  ServerId holder = kNoServer;
+  HolderHints holders{};
 };
 
 // A stored fragment of a client whose bytes are all hidden by later ones of clients.

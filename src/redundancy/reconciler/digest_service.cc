@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/mix_bits.h"
+#include "protocol/parity_code.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -44,12 +45,12 @@ class DigestBuilder {
 
  private:
   // Returns false for a key past the buckets.
-  bool AddKey(const FragmentKey& key, std::uint64_t factor) {
+  bool AddKey(const FragmentKey& key, std::uint64_t hash) {
     if (key.offset >= end_) {
       reply_.next_offset = std::min(reply_.next_offset, key.offset);
       return false;
     }
-    reply_.digests[(key.offset - start_) / kBucketSize] += factor * HashKey(key);
+    reply_.digests[(key.offset - start_) / kBucketSize] += hash;
     reply_.is_complete = ++record_count_ < kMaxRecordCount;
     return true;
   }
@@ -64,12 +65,21 @@ class DigestBuilder {
         const FragmentKey key = stored.entry.fragment.GetKey();
         // No number of groups balances a fragment whose data is elsewhere.
         const std::uint64_t factor = stored.entry.state == FragmentState::kStored ? 1 : -1;
-        if (key.home != cursor.home || !AddKey(key, factor)) co_return Status();
+        if (key.home != cursor.home || !AddKey(key, factor * parity_count_ * HashKey(key)))
+          co_return Status();
         cursor = GetNextKey(key);
       }
       if (fragments.size() < limit) break;
     }
     co_return Status();
+  }
+
+  // The rows of one group add up to the negative hash of the fragment. Other rows do not.
+  std::uint64_t HashMember(const FragmentKey& key, GroupId id) const {
+    if (id < kPlaceholderIdLimit) return 0;  // A placeholder protects nothing.
+    const std::uint64_t hash = HashKey(key);
+    const std::uint64_t factor = GetParityRow(id, parity_count_) == 0 ? parity_count_ - 1 : -1;
+    return factor * MixBits(hash + GetRowId(id, 0, parity_count_)) - hash;
   }
 
   // Members are ordered by home, so the scan seeks to each home's part of the buckets in turn.
@@ -84,8 +94,7 @@ class DigestBuilder {
         const FragmentKey key = stored.member.fragment.GetKey();
         cursor = std::max(cursor, Cursor{{key.home, start_}, 0});
         if (Cursor{key, stored.group} < cursor) continue;
-        // A placeholder protects nothing, so it balances no fragment.
-        if (!AddKey(key, stored.group < kPlaceholderIdLimit ? 0 : -1)) {
+        if (!AddKey(key, HashMember(key, stored.group))) {
           if (key.home == kNoServer) co_return Status();
           cursor = {{key.home + 1, start_}, 0};
         } else if (stored.group == std::numeric_limits<GroupId>::max()) {
@@ -100,6 +109,7 @@ class DigestBuilder {
   }
 
   RedundancyContext& context_;
+  const std::size_t parity_count_ = context_.settings.parity_count;
   const FileId file_;
   const std::uint64_t start_;
   const std::uint64_t end_;

@@ -1,7 +1,7 @@
 #include "redundancy/reconciler/member_fetch.h"
 
 #include "base/crc32c.h"
-#include "base/xor.h"
+#include "protocol/parity_code.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -17,34 +17,48 @@ Task<Result<ByteVector>> CallForData(PeerTable& peers, ServerId server, Request 
   co_return data;
 }
 
-// Returns the members of `superset` that are not in `group`, or nullopt if it is no superset.
-std::optional<std::vector<GroupMember>> ListExtraMembers(const ParityGroup& superset,
-                                                         const ParityGroup& group) {
-  std::vector<GroupMember> extra_members = superset.members;
-  const std::size_t common_count = std::erase_if(extra_members, [&](const GroupMember& member) {
-    const GroupMember* kept = FindMember(group, member.fragment.GetKey());
-    return kept != nullptr && kept->fragment.crc == member.fragment.crc;
-  });
-  if (common_count != group.members.size()) return std::nullopt;
-  return extra_members;
+bool IsSameFragment(const GroupMember& first, const GroupMember& second) {
+  return first.fragment.GetKey() == second.fragment.GetKey() &&
+         first.fragment.crc == second.fragment.crc;
 }
 
-// Removes the extra members from the parity of a wider group. ENOENT if none would save reads.
+// Returns the terms that turn `row` of `superset` into that of `group`, or nullopt if it is no
+// superset.
+std::optional<std::vector<RowTerm>> ListDifferences(const ParityGroup& superset,
+                                                    const ParityGroup& group, std::size_t row) {
+  std::vector<RowTerm> terms;
+  std::size_t common_count = 0;
+  for (std::size_t index = 0; index < superset.members.size(); ++index) {
+    const GroupMember& member = superset.members[index];
+    const GroupMember* kept = FindMember(group, member.fragment.GetKey());
+    if (kept == nullptr || !IsSameFragment(*kept, member)) {
+      terms.push_back({&member, {index}});
+      continue;
+    }
+    ++common_count;
+    const std::size_t new_index = kept - group.members.data();
+    if (row != 0 && new_index != index) terms.push_back({kept, {index, new_index}});
+  }
+  if (common_count != group.members.size()) return std::nullopt;
+  return terms;
+}
+
+// Removes the extra members from the same row of a wider group. ENOENT if none would save reads.
 Task<Result<ByteVector>> DeriveParity(RedundancyContext& context, FileId file,
-                                      const ParityGroup& group) {
+                                      const ParityGroup& group, std::size_t row) {
   const FragmentKey key = group.members.front().fragment.GetKey();
   SF_CO_ASSIGN_OR_RETURN(const auto held_groups, co_await FindGroups(context.store, file, key));
   for (const ParityGroup& held : held_groups) {
-    const auto extra_members = ListExtraMembers(held, group);
-    if (!extra_members || extra_members->empty() || extra_members->size() >= group.members.size())
-      continue;
+    if (GetParityRow(held.id, context.settings.parity_count) != row) continue;
+    const auto terms = ListDifferences(held, group, row);
+    if (!terms || terms->empty() || terms->size() >= group.members.size()) continue;
     SF_CO_ASSIGN_OR_RETURN(
         const SharedBytes held_parity,
         co_await ReadParityData(context.store, file, held.id, IoPriority::kBackground));
     ByteVector parity(held_parity.view.begin(), held_parity.view.end());
     const FragmentFetcher fetch = MakeFetcher(context.peers, file, {});
-    SF_CO_RETURN_IF_ERROR(co_await AddMembersToRow(context.loop, *extra_members, 0,
-                                                   kMemberFetchConcurrency, fetch, parity));
+    SF_CO_RETURN_IF_ERROR(
+        co_await AddTermsToRow(context.loop, *terms, row, kMemberFetchConcurrency, fetch, parity));
     parity.resize(group.GetSize());
     co_return parity;
   }
@@ -52,21 +66,29 @@ Task<Result<ByteVector>> DeriveParity(RedundancyContext& context, FileId file,
 }
 
 // Adds the parity of `source` to `parity`, and removes its members from `remaining`. It does
-// neither if that parity is unreadable or has other members.
-Task<> AddSourceParity(PeerTable& peers, FileId file, ParitySource source, ParityGroup& remaining,
-                       MutableByteView parity) {
+// neither if that parity is unreadable, or its members are not a run of the remaining ones.
+Task<> AddSourceParity(PeerTable& peers, FileId file, ParitySource source, std::size_t row,
+                       std::vector<RowTerm>& remaining, MutableByteView parity) {
   ByteVector data;
-  const FetchParityRequest request{file, source.member, /*is_background=*/true};
+  const FetchParityRequest request{file, source.member, /*is_background=*/true, source.group};
   const Result<ParityGroup> held =
       co_await peers.Call(source.holder, request, kFetchTimeout, &data);
   if (!held.ok() || held->members.size() < 2 || data.size() > parity.size() ||
       ComputeCrc32c(data) != held->crc) {
     co_return;
   }
-  auto extra_members = ListExtraMembers(remaining, *held);
-  if (!extra_members) co_return;
-  XorInto(parity, data);
-  remaining.members = std::move(*extra_members);
+  const std::vector<GroupMember>& members = held->members;
+  const auto first = std::search(remaining.begin(), remaining.end(), members.begin(), members.end(),
+                                 [](const RowTerm& term, const GroupMember& member) {
+                                   return IsSameFragment(*term.member, member);
+                                 });
+  if (first == remaining.end()) co_return;
+  const auto last = first + members.size() - 1;
+  const std::size_t first_index = first->member_indexes.front();
+  if (last->member_indexes.front() != first_index + members.size() - 1) co_return;
+  // The coefficients are powers, so one factor shifts the indexes of all members.
+  AddToParityRow(parity, row, first_index, data);
+  remaining.erase(first, last + 1);
 }
 
 }  // namespace
@@ -101,19 +123,23 @@ FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options)
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
                                         const ParityGroup& group, IoPriority priority,
                                         std::span<const ParitySource> sources) {
-  Result<ByteVector> derived = co_await DeriveParity(context, file, group);
+  const std::size_t row = GetParityRow(group.id, context.settings.parity_count);
+  Result<ByteVector> derived = co_await DeriveParity(context, file, group, row);
   if (derived.ok()) co_return ShareBytes(std::move(*derived));
   ByteVector parity(group.GetSize());
-  ParityGroup remaining = group;
+  std::vector<RowTerm> remaining;
+  remaining.reserve(group.members.size());
+  for (const GroupMember& member : group.members)
+    remaining.push_back({&member, {remaining.size()}});
   const auto add_source = [&](std::size_t index) {
-    return AddSourceParity(context.peers, file, sources[index], remaining, parity);
+    return AddSourceParity(context.peers, file, sources[index], row, remaining, parity);
   };
   co_await ForEachConcurrently(sources.size(), kMemberFetchConcurrency, add_source);
   const FetchOptions options{
       .priority = priority, .allows_recovery = true, .timeout = kDataCallTimeout};
   const FragmentFetcher fetch = MakeFetcher(context.peers, file, options);
-  SF_CO_RETURN_IF_ERROR(co_await AddMembersToRow(context.loop, remaining.members, 0,
-                                                 kMemberFetchConcurrency, fetch, parity));
+  SF_CO_RETURN_IF_ERROR(
+      co_await AddTermsToRow(context.loop, remaining, row, kMemberFetchConcurrency, fetch, parity));
   co_return ShareBytes(std::move(parity));
 }
 

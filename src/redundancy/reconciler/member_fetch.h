@@ -34,7 +34,7 @@ Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, 
 // Binds the other arguments of FetchFragment.
 FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options);
 
-// Returns the XOR of the members of `group`. Homes recover the members that they lack. If this
+// Returns the row that `group.id` names. Homes recover the members that they lack. If this
 // server holds a group with those members and a few more, only the latter are read. The parity
 // of each usable one of `sources` is read instead of its members. With
 // `priority` kBackground, it fails with ENOSPC if a home has no room for a recovered member.

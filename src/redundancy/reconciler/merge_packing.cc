@@ -19,7 +19,7 @@ struct GroupSet {
 
 std::vector<std::vector<std::size_t>> PackWholeGroups(const std::vector<NarrowGroup>& groups,
                                                       std::size_t max_member_count,
-                                                      double max_waste_ratio) {
+                                                      double max_size_ratio) {
   std::vector<std::size_t> indexes(groups.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::ranges::stable_sort(indexes, std::greater(),
@@ -28,8 +28,7 @@ std::vector<std::vector<std::size_t>> PackWholeGroups(const std::vector<NarrowGr
   std::deque<GroupSet> open_sets;
   const auto close_oldest_set = [&] {
     GroupSet& set = open_sets.front();
-    const double needed_size = set.merged.data_size * (1 + 1.0 / max_member_count);
-    if (set.merged.data_size + set.merged.parity_size <= max_waste_ratio * needed_size)
+    if (set.merged.data_size + set.merged.parity_size <= max_size_ratio * set.merged.data_size)
       packed_sets.push_back(std::move(set.indexes));
     open_sets.pop_front();
   };

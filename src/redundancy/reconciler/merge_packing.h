@@ -14,10 +14,10 @@ struct NarrowGroup {
 };
 
 // Returns sets of indexes into `groups`. The members of each set fit into one group, whose parity
-// is the XOR of theirs. It leaves out a set that would take over `max_waste_ratio` times the space
-// of full groups of equal members. The first group of a set has the largest parity.
+// follows from theirs. It leaves out a set that would take over `max_size_ratio` times the size of
+// its data. The first group of a set has the largest parity.
 std::vector<std::vector<std::size_t>> PackWholeGroups(const std::vector<NarrowGroup>& groups,
                                                       std::size_t max_member_count,
-                                                      double max_waste_ratio);
+                                                      double max_size_ratio);
 
 }  // namespace stripeflow

@@ -152,8 +152,9 @@ Task<Result<Window>> PassService::HandleExtendWindow(ExtendWindowRequest request
 }
 
 Task<Status> PassService::MarkAbsentGroups(const PassToken& token, LocalWindow& window) {
+  if (token.absence_id == 0) co_return Status();
   // No group is in the domain of a member's home.
-  if (token.absence_id == 0 || context_.HasAbsentDisk()) co_return Status();
+  if (context_.HasAbsentDisk() && !token.has_several_absent_domains) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(token.file));
   const Version limit = regrouped_versions_.GetLimitBeforeAbsence(token);
   // A group that was built before a truncate to size 0 has no live member.
@@ -274,9 +275,7 @@ Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
 }
 
 Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request) {
-  GroupId id = context_.loop.GenerateRandom() | kPlaceholderIdLimit;
-  if (request.is_placeholder) id %= kPlaceholderIdLimit;
-  ParityGroup group{id, std::move(request.members)};
+  ParityGroup group{request.group, std::move(request.members)};
   SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.settings.chunk_size));
   if (request.sources.size() > group.members.size()) {
     co_return MakeError(EINVAL, "source_count={} exceeds member_count={}", request.sources.size(),
@@ -285,7 +284,7 @@ Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request
   const Semaphore::Permit permit = co_await build_permits_.Acquire();
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   SharedBytes parity;
-  if (request.is_placeholder) {
+  if (group.id < kPlaceholderIdLimit) {
     parity = MakePlaceholderParity(group);
   } else {
     SF_CO_ASSIGN_OR_RETURN(

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/mix_bits.h"
+#include "protocol/lost_domains.h"
+#include "protocol/parity_code.h"
 #include "redundancy/extents.h"
 #include "redundancy/failover/fragment_relocation.h"
 #include "redundancy/failover/rebuilt_disks.h"
@@ -51,6 +53,15 @@ std::vector<ServerId> ListServers(const Layout& layout, ServerId worker) {
   return layout.redundancy == Redundancy::kParity ? layout.servers : std::vector{worker};
 }
 
+std::size_t CountAbsentDomains(const ClusterView& view, const Layout& layout) {
+  std::vector<ServerId> servers = layout.servers;
+  std::erase_if(servers, [&](ServerId server) {
+    const ServerInfo* info = view.FindServer(server);
+    return info == nullptr || !info->HasAbsentDisk();
+  });
+  return CountLostDomains(view, layout, servers);
+}
+
 // See PassToken::absence_id.
 std::uint64_t GetAbsenceId(const ClusterView& view, const Layout& layout) {
   std::uint64_t id = 0;
@@ -80,9 +91,11 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
       layout_->redundancy == Redundancy::kParity ? layout_->servers.size() : 1;
   state_ = {.is_reclamation = state_.is_reclamation,
             .confirms_losses = state_.confirms_losses,
+            .parity_count = context_.settings.parity_count,
             .max_member_count = std::min<std::size_t>(
                 {kMaxGroupMemberCount, server_count - 1, layout_->stripe_count})};
-  group_ids_.clear();
+  row_ids_.clear();
+  group_indexes_.clear();
   SF_CO_RETURN_IF_ERROR(co_await OpenWindows(range, max_live_count));
   SF_CO_RETURN_IF_ERROR(NoteActingOwners());
   if (state_.max_member_count != 0) {
@@ -122,9 +135,9 @@ Status WindowPass::NoteActingOwners() {
   }
   if (state_.max_member_count == 0) return {};
   const std::size_t domain_count = placement.CountDomains(disk_servers_);
-  if (domain_count < 2) {
-    return MakeError(kRetryError, "data and parity need 2 domains with disks, but file={} has {}",
-                     token_.file, domain_count);
+  if (domain_count <= state_.parity_count) {
+    return MakeError(kRetryError, "data and parity need {} domains with disks, but file={} has {}",
+                     state_.parity_count + 1, token_.file, domain_count);
   }
   for (const ServerId server : placement.ExcludeDomains(servers_, disk_servers_)) {
     state_.diskless_domains.insert(placement.GetDomain(server));
@@ -134,7 +147,7 @@ Status WindowPass::NoteActingOwners() {
     return MakeError(kRetryError, "the absent disks of file={} changed in the pass", token_.file);
   }
   state_.has_absent_disk = view.HasAbsentDisk(*layout_);
-  state_.max_member_count = std::min(state_.max_member_count, domain_count - 1);
+  state_.max_member_count = std::min(state_.max_member_count, domain_count - state_.parity_count);
   return {};
 }
 
@@ -145,7 +158,8 @@ std::size_t WindowPass::GetMaxFragmentCount() const {
 Task<Status> WindowPass::OpenWindows(WindowRange range, std::size_t max_live_count) {
   token_ = {.file = token_.file,
             .id = context_.loop.GenerateRandom(),
-            .absence_id = GetAbsenceId(context_.peers.view(), *layout_)};
+            .absence_id = GetAbsenceId(context_.peers.view(), *layout_),
+            .has_several_absent_domains = CountAbsentDomains(context_.peers.view(), *layout_) > 1};
   const std::size_t max_count = GetMaxFragmentCount();
   has_rebuilt_dead_disk_ = HasRebuiltDeadDisk(context_.peers.view(), *layout_);
   has_placeholder_ = false;
@@ -233,7 +247,7 @@ bool WindowPass::NeedsWriterFence() const {
   }
   for (const HeldGroup& held : state_.groups) {
     for (const GroupMember& member : held.group.members) {
-      if (!member.is_provisional) keys.erase(member.fragment.GetKey());
+      if (state_.IsFinal(held, member)) keys.erase(member.fragment.GetKey());
     }
   }
   return !keys.empty();
@@ -261,11 +275,21 @@ Task<Status> WindowPass::ListGroups(ServerId holder, const std::vector<FragmentK
                            co_await context_.peers.Call(holder, request, kIndexCallTimeout));
     for (ParityGroup& group : page.groups) {
       SF_CO_RETURN_IF_ERROR(ValidateGroup(group, holder, context_.settings.chunk_size));
-      if (!group_ids_.emplace(holder, group.id).second) continue;
-      state_.groups.push_back({holder, std::move(group)});
+      AddRow(holder, std::move(group));
     }
     cursor = page.next.value_or(request.ranges.back().end);
   }
+}
+
+void WindowPass::AddRow(ServerId holder, ParityGroup record) {
+  if (!row_ids_.emplace(holder, record.id).second) return;
+  const GroupId first_id = GetRowId(record.id, 0, state_.parity_count);
+  for (auto [entry, end] = group_indexes_.equal_range(first_id); entry != end; ++entry) {
+    if (state_.TryAddRow(state_.groups[entry->second], holder, record)) return;
+  }
+  group_indexes_.emplace(first_id, state_.groups.size());
+  const HeldRow row{holder, record.id};
+  state_.groups.push_back({{row}, std::move(record)});
 }
 
 void WindowPass::AddOutsideMembers() {
@@ -354,9 +378,10 @@ Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRelocate(
   co_return outcomes;
 }
 
-bool WindowPass::HasPossibleHolder(const FragmentEntry& entry) const {
-  return !state_.placement.ExcludeDomains(disk_servers_, {entry.fragment.home, entry.delegate})
-              .empty();
+bool WindowPass::HasPossibleHolders(const FragmentEntry& entry) const {
+  const Placement& placement = state_.placement;
+  return placement.CountDomains(placement.ExcludeDomains(
+             disk_servers_, {entry.fragment.home, entry.delegate})) >= state_.parity_count;
 }
 
 Task<Status> WindowPass::RestoreAtDelegates() {
@@ -364,7 +389,7 @@ Task<Status> WindowPass::RestoreAtDelegates() {
   for (auto& [key, known] : state_.fragments) {
     if (known.lacks_space && known.entry.state == FragmentState::kRemote &&
         std::ranges::find(disk_servers_, known.entry.delegate) != disk_servers_.end() &&
-        HasPossibleHolder(known.entry)) {
+        HasPossibleHolders(known.entry)) {
       fragments.push_back(&known);
     }
   }
@@ -390,7 +415,10 @@ Task<Status> WindowPass::Execute(const WindowPlan& plan) {
   SF_CO_ASSIGN_OR_RETURN(const TrimResults trimmed, co_await TrimFragments(plan));
   const auto build = [&](std::size_t index) { return BuildGroup(plan.new_groups[index], trimmed); };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(plan.new_groups.size(), kConcurrentBuildCount, build));
-  SF_CO_RETURN_IF_ERROR(co_await FreeGroups(plan));
+  std::vector<HeldRow> freed_rows;
+  for (const std::size_t index : plan.freed_groups)
+    std::ranges::copy(state_.groups[index].rows, std::back_inserter(freed_rows));
+  SF_CO_RETURN_IF_ERROR(co_await FreeRows(freed_rows));
   co_return co_await FreeFragments(plan);
 }
 
@@ -432,7 +460,7 @@ GroupMember WindowPass::MakeMember(const PlannedMember& planned, const TrimResul
   // needs another domain.
   const bool stays_remote = !known.is_readable || !state_.CanStoreAtHome(known);
   if (stays_remote && known.entry.state == FragmentState::kRemote &&
-      (known.is_readable || HasPossibleHolder(known.entry))) {
+      (known.is_readable || HasPossibleHolders(known.entry))) {
     member.delegate = Dependency{.server = known.entry.delegate};
   }
   return member;
@@ -440,40 +468,75 @@ GroupMember WindowPass::MakeMember(const PlannedMember& planned, const TrimResul
 
 Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
                                     const TrimResults& trimmed) {
-  BuildGroupRequest request{
-      .token = token_, .is_placeholder = !state_.fragments.at(members.front().key).is_readable};
+  BuildGroupRequest request{token_, context_.loop.GenerateRandom() | kPlaceholderIdLimit};
+  if (!state_.fragments.at(members.front().key).is_readable) request.group %= kPlaceholderIdLimit;
   std::vector<ServerId> occupied;
   for (const PlannedMember& member : members) {
     const GroupMember& added = request.members.emplace_back(MakeMember(member, trimmed));
     occupied.push_back(added.fragment.home);
     if (added.delegate) occupied.push_back(added.delegate->server);
-    if (member.source_holder != kNoServer)
-      request.sources.push_back({member.source_holder, member.key});
   }
-  if (members.front().excluded_holder != kNoServer)
-    occupied.assign(1, members.front().excluded_holder);
-  std::vector<ServerId> holders =
+  if (!members.front().excluded_holders.empty()) occupied = members.front().excluded_holders;
+  std::vector<ServerId> candidates =
       state_.placement.ExcludeDomains(disk_servers_, std::move(occupied));
-  if (holders.empty()) {
-    co_return MakeError(kRetryError, "member_count={} of file={} leaves no domain for the parity",
-                        members.size(), token_.file);
-  }
-  auto first = std::ranges::find(holders, members.front().preferred_holder);
-  if (first == holders.end())
-    first =
-        std::ranges::find(holders, ChooseByFreeSpace(context_.loop, holders, state_.spare_bytes));
-  std::rotate(holders.begin(), first, holders.end());
-  Status status;
-  for (const ServerId holder : holders) {
-    const auto reply = co_await context_.peers.Call(holder, request, kDataCallTimeout);
-    status = reply.status();
-    if (status.code() != ENOSPC) co_return status;
-  }
+  std::vector<HeldRow> rows;
+  const Status status = co_await BuildRows(request, members, std::move(candidates), rows);
+  if (status.code() != ENOSPC) co_return status;
+  if (!rows.empty()) SF_CO_RETURN_IF_ERROR(co_await FreeRows(rows));
   if (members.size() == 1) co_return status;
   // The homes of each half are possible holders for the other.
   const std::size_t half_count = members.size() / 2;
   SF_CO_RETURN_IF_ERROR(co_await BuildGroup(members.first(half_count), trimmed));
   co_return co_await BuildGroup(members.subspan(half_count), trimmed);
+}
+
+Task<Status> WindowPass::BuildRows(const BuildGroupRequest& request,
+                                   std::span<const PlannedMember> members,
+                                   std::vector<ServerId> candidates, std::vector<HeldRow>& rows) {
+  const std::size_t parity_count = state_.parity_count;
+  const std::size_t row_count = std::min(parity_count, state_.placement.CountDomains(candidates));
+  // A further descriptor of a lost fragment needs only one row.
+  if (row_count < (members.front().excluded_holders.empty() ? parity_count : 1)) {
+    co_return MakeError(kRetryError, "member_count={} of file={} leaves no domain for the parity",
+                        members.size(), token_.file);
+  }
+  std::vector<ServerId> holders(row_count, kNoServer);
+  const std::optional<std::size_t> narrowed_group = members.front().narrowed_group;
+  for (std::size_t row = 0; narrowed_group && row < row_count; ++row) {
+    const ServerId holder = GetRow(*narrowed_group, row).holder;
+    if (std::erase(candidates, holder) != 0) holders[row] = holder;
+  }
+  Status full_disk_error;
+  const auto build_row = [&](std::size_t row) -> Task<Status> {
+    BuildGroupRequest row_request = request;
+    row_request.group = GetRowId(request.group, row, parity_count);
+    for (const PlannedMember& member : members) {
+      if (!member.merged_group) continue;
+      const HeldRow& source = GetRow(*member.merged_group, row);
+      row_request.sources.push_back({source.holder, member.key, source.id});
+    }
+    for (ServerId& holder = holders[row];; holder = kNoServer) {
+      if (holder == kNoServer) {
+        const std::vector<ServerId> choices = state_.placement.ExcludeDomains(candidates, holders);
+        if (choices.empty()) co_return Status();
+        holder = ChooseByFreeSpace(context_.loop, choices, state_.spare_bytes);
+        std::erase(candidates, holder);
+      }
+      const Status status =
+          GetStatus(co_await context_.peers.Call(holder, row_request, kDataCallTimeout));
+      if (status.ok()) rows.push_back({holder, row_request.group});
+      if (status.code() != ENOSPC) co_return status;
+      full_disk_error = status;
+    }
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(row_count, row_count, build_row));
+  co_return rows.size() == row_count ? Status() : full_disk_error;
+}
+
+const HeldRow& WindowPass::GetRow(std::size_t index, std::size_t row) const {
+  const HeldGroup& held = state_.groups[index];
+  return *std::ranges::find(held.rows, GetRowId(held.group.id, row, state_.parity_count),
+                            &HeldRow::id);
 }
 
 Extent WindowPass::GetOffsets() const {
@@ -482,12 +545,11 @@ Extent WindowPass::GetOffsets() const {
   return offsets.value_or(Extent{0, 1});
 }
 
-Task<Status> WindowPass::FreeGroups(const WindowPlan& plan) {
+Task<Status> WindowPass::FreeRows(const std::vector<HeldRow>& rows) {
   const FreeRequest empty_request{.token = token_, .offsets = GetOffsets()};
   std::map<ServerId, FreeRequest> requests;
-  for (const std::size_t index : plan.freed_groups) {
-    const HeldGroup& held = state_.groups[index];
-    requests.try_emplace(held.holder, empty_request).first->second.groups.push_back(held.group.id);
+  for (const HeldRow& row : rows) {
+    requests.try_emplace(row.holder, empty_request).first->second.groups.push_back(row.id);
   }
   co_return co_await SendAll(requests);
 }

@@ -53,6 +53,7 @@ class WindowPass {
   Task<Status> CollectGroups(std::size_t first_range_index, bool fences_writers);
   Task<Status> ListGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges,
                           bool fences_writers);
+  void AddRow(ServerId holder, ParityGroup record);
   void AddOutsideMembers();
   void CheckScope();
   Task<Status> RestoreFragments();
@@ -62,8 +63,9 @@ class WindowPass {
   // CallRestore for an acting owner. It is repeated without the delegates that turn out to be full.
   Task<Result<std::vector<RestoreOutcome>>> CallRelocate(ServerId home,
                                                          std::span<const FragmentKey> keys);
-  // Whether a disk is outside the domains of the home and the delegate of the kRemote `entry`.
-  bool HasPossibleHolder(const FragmentEntry& entry) const;
+  // Whether each row has a disk outside the domains of the home and delegate of the kRemote
+  // `entry`.
+  bool HasPossibleHolders(const FragmentEntry& entry) const;
   // Runs RestoreAtDelegate for the kRemote fragments that lack space at their homes.
   Task<Status> RestoreAtDelegates();
   // Verifies the delegate's copy, or has it stored again. Sets `stays_at_delegate` on success.
@@ -72,7 +74,13 @@ class WindowPass {
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;
   Task<Status> BuildGroup(std::span<const PlannedMember> members, const TrimResults& trimmed);
-  Task<Status> FreeGroups(const WindowPlan& plan);
+  // Stores the rows of `request.group` on `candidates` of distinct domains, and adds them to
+  // `rows`. ENOSPC if too few of those have room.
+  Task<Status> BuildRows(const BuildGroupRequest& request, std::span<const PlannedMember> members,
+                         std::vector<ServerId> candidates, std::vector<HeldRow>& rows);
+  // The holder of `row` of the group at `index` in `state_.groups`, which must have all rows.
+  const HeldRow& GetRow(std::size_t index, std::size_t row) const;
+  Task<Status> FreeRows(const std::vector<HeldRow>& rows);
   Task<Status> FreeFragments(const WindowPlan& plan);
   template <typename Request>
   Task<Status> SendAll(const std::map<ServerId, Request>& requests);
@@ -92,8 +100,9 @@ class WindowPass {
   WindowBound end_;
   std::uint64_t next_offset_ = 0;
   std::optional<Extent> needed_scope_;
-  std::vector<FragmentKeyRange> ranges_;              // They contain the collected fragments.
-  std::set<std::pair<ServerId, GroupId>> group_ids_;  // Of `state_.groups`.
+  std::vector<FragmentKeyRange> ranges_;               // They contain the collected fragments.
+  std::set<std::pair<ServerId, GroupId>> row_ids_;     // Of `state_.groups`.
+  std::multimap<GroupId, std::size_t> group_indexes_;  // By the id of row 0.
 };
 
 }  // namespace stripeflow

@@ -5,6 +5,7 @@
 
 #include "base/crc32c.h"
 #include "base/mix_bits.h"
+#include "protocol/parity_code.h"
 #include "redundancy/extents.h"
 #include "redundancy/reconciler/merge_packing.h"
 
@@ -34,12 +35,13 @@ class Planner {
                           Item{&known, SumSizes(known.live_extents), is_final, needs_no_group});
     }
     for (const HeldGroup& held : state.groups) {
-      const bool is_complete = IsComplete(held.group, /*allows_remote=*/true) && IsDispersed(held);
+      const bool is_complete = IsComplete(held, /*allows_remote=*/true) && IsDispersed(held);
       for (const GroupMember& member : held.group.members) {
         Item* item = FindItem(member);
         if (item == nullptr) continue;
-        item->is_final |= !member.is_provisional;
-        item->holders.push_back(held.holder);
+        item->is_final |= state.IsFinal(held, member);
+        for (const HeldRow& row : held.rows) item->holders.push_back(row.holder);
+        item->has_all_rows |= state.HasAllRows(held);
         item->has_placeholder |= IsPlaceholder(held.group);
         item->has_redundancy |= is_complete;
       }
@@ -47,9 +49,8 @@ class Planner {
     for (auto& [key, item] : items_) item.is_left_to_writer = CanLeaveToWriter(item);
     KeepBytesBehindUnprotectedFragments();
     for (const std::size_t index : SortGroupsByPreference()) DecideGroup(index);
-    std::erase_if(plan_.freed_groups, [this](std::size_t index) {
-      return KeepIfLastFinalGroup(state_.groups[index].group);
-    });
+    std::erase_if(plan_.freed_groups,
+                  [this](std::size_t index) { return KeepIfLastFinalGroup(state_.groups[index]); });
     for (auto& [key, item] : items_) DecideFragment(key, item);
     if (goal == Goal::kProtect && !state.acting_servers.empty()) NarrowGroups();
     if (goal == Goal::kCompact || goal == Goal::kWiden) MergeWholeGroups();
@@ -67,6 +68,7 @@ class Planner {
     bool is_final = false;
     bool has_redundancy = false;    // Before the plan: it is in a complete group, or needs none.
     std::vector<ServerId> holders;  // Of its groups before the plan, complete or not.
+    bool has_all_rows = false;      // Of one of those groups.
     bool has_placeholder = false;
     bool is_left_to_writer = false;
     bool is_protected = false;
@@ -93,19 +95,24 @@ class Planner {
   }
 
   // With `allows_remote`, a member may be at its delegate, as in the group of a handed-off write.
-  bool IsComplete(const ParityGroup& group, bool allows_remote = false) {
-    return !IsPlaceholder(group) &&
-           std::ranges::all_of(group.members, [&](const GroupMember& member) {
+  bool IsComplete(const HeldGroup& held, bool allows_remote = false) {
+    return state_.HasAllRows(held) && !IsPlaceholder(held.group) &&
+           std::ranges::all_of(held.group.members, [&](const GroupMember& member) {
              const Item* item = FindItem(member);
              if (item == nullptr) return false;
              return item->known->is_readable || (allows_remote && IsAtDelegate(*item->known));
            });
   }
 
+  DomainOccupancy OccupyHolders(const HeldGroup& held) const {
+    DomainOccupancy occupancy(state_.placement);
+    for (const HeldRow& row : held.rows) occupancy.Occupy(row.holder, row.holder);
+    return occupancy;
+  }
+
   // I19. The domains may have changed, or a rebuilt member may be in one that its group uses.
   bool IsDispersed(const HeldGroup& held) {
-    DomainOccupancy occupancy(state_.placement);
-    occupancy.Occupy(held.holder, held.holder);
+    DomainOccupancy occupancy = OccupyHolders(held);
     return std::ranges::all_of(held.group.members, [&](const GroupMember& member) {
       const Item* item = FindItem(member);
       return item == nullptr ||
@@ -169,7 +176,7 @@ class Planner {
   // fragment hides; if there is none, more parity would take the space that the write waits for.
   bool CanLeaveToWriter(const Item& item) {
     const KnownFragment& known = *item.known;
-    if (!state_.is_reclamation || item.is_final || !item.holders.empty() ||
+    if (!state_.is_reclamation || item.is_final || item.has_all_rows ||
         known.live_extents.empty()) {
       return false;
     }
@@ -188,43 +195,48 @@ class Planner {
   }
 
   void DecideGroup(std::size_t index) {
-    const ParityGroup& group = state_.groups[index].group;
+    const HeldGroup& held = state_.groups[index];
+    const ParityGroup& group = held.group;
     bool is_useful = false;
+    bool awaits_other_row = false;
     // The last record of a live fragment that is lost. Without it, the loss could become a hole.
     bool is_pinned = false;
     for (const GroupMember& member : group.members) {
       const Item* item = FindItem(member);
       if (item == nullptr || item->live_size == 0) continue;
       is_useful |= !item->is_protected;
+      awaits_other_row |= item->is_left_to_writer;
       is_pinned |= !item->known->is_readable;
     }
     const bool protects =
-        IsComplete(group) && IsDispersed(state_.groups[index]) && is_useful &&
-        !(goal_ == Goal::kCompact && IsWasteful(group)) &&
+        IsComplete(held) && IsDispersed(held) && is_useful &&
+        !(goal_ == Goal::kCompact && IsWasteful(held)) &&
         !(goal_ == Goal::kWiden && group.members.size() < state_.max_member_count);
     // An incomplete group still protects while the member that is not at home is at its delegate.
-    const bool is_kept = protects || is_pinned || (goal_ == Goal::kFree && is_useful);
+    const bool is_kept =
+        protects || is_pinned || awaits_other_row || (goal_ == Goal::kFree && is_useful);
     for (const GroupMember& member : group.members) {
       Item* item = FindItem(member);
       if (item == nullptr) continue;
       item->is_protected |= protects;
       item->is_in_kept_group |= is_kept;
       item->is_in_freed_group |= !is_kept;
-      item->is_final_in_kept_group |= is_kept && !member.is_provisional;
+      item->is_final_in_kept_group |= is_kept && state_.IsFinal(held, member);
     }
     if (is_kept) return;
     plan_.freed_groups.push_back(index);
-    saved_bytes_ += group.GetSize();
+    saved_bytes_ += held.GetParitySize();
   }
 
   // A fragment that is left with only provisional groups would wait for the version floor again.
   // A group with a freed member is never kept: no home has a job that would repeat the pass for it.
-  bool KeepIfLastFinalGroup(const ParityGroup& group) {
+  bool KeepIfLastFinalGroup(const HeldGroup& held) {
+    const ParityGroup& group = held.group;
     const auto is_freed = [this](const GroupMember& member) { return FindItem(member) == nullptr; };
     if (std::ranges::any_of(group.members, is_freed)) return false;
-    const bool is_needed = std::ranges::any_of(group.members, [this](const GroupMember& member) {
+    const bool is_needed = std::ranges::any_of(group.members, [&](const GroupMember& member) {
       const Item* item = FindItem(member);
-      return item != nullptr && !member.is_provisional && item->NeedsFinalGroup() &&
+      return item != nullptr && state_.IsFinal(held, member) && item->NeedsFinalGroup() &&
              item->is_in_kept_group && !item->is_final_in_kept_group;
     });
     if (!is_needed) return false;
@@ -232,25 +244,30 @@ class Planner {
       Item* item = FindItem(member);
       if (item == nullptr) continue;
       item->is_in_kept_group = true;
-      item->is_final_in_kept_group |= !member.is_provisional;
+      item->is_final_in_kept_group |= state_.IsFinal(held, member);
     }
-    saved_bytes_ -= group.GetSize();
+    saved_bytes_ -= held.GetParitySize();
     AddToHull(plan_.deferred_group_offsets, {group.members.front().fragment.GetKey().offset, 1});
     AddToHull(plan_.deferred_offsets, *plan_.deferred_group_offsets);
     return true;
   }
 
-  // `group` must be complete.
-  bool IsWasteful(const ParityGroup& group) {
-    std::uint64_t used_size = group.GetSize();
+  // The parity of a full group of equal members, as a fraction of its data.
+  double GetMinParityFraction() const {
+    return 1.0 * state_.parity_count / state_.max_member_count;
+  }
+
+  // `held` must be complete.
+  bool IsWasteful(const HeldGroup& held) {
+    std::uint64_t used_size = held.GetParitySize();
     double needed_size = 0;
-    for (const GroupMember& member : group.members) {
+    for (const GroupMember& member : held.group.members) {
       const Item& item = *FindItem(member);
       if (member.is_provisional && item.is_final && item.NeedsFinalGroup()) return true;
       if (item.known->needs_trim && !item.MayHaveUnseenGroup()) return true;
       const std::uint64_t size = item.MayHaveUnseenGroup() ? item.GetSize() : item.live_size;
       used_size += item.GetSize();
-      needed_size += size + (item.is_protected ? 0.0 : 1.0 * size / state_.max_member_count);
+      needed_size += size + (item.is_protected ? 0.0 : size * GetMinParityFraction());
     }
     return used_size > kMaxWasteRatio * needed_size;
   }
@@ -292,22 +309,30 @@ class Planner {
     const KnownFragment& known = *item.known;
     if (known.lacks_space || known.live_extents.empty() || known.is_outside) return;
     PlannedMember member{key, !item.is_final};
-    // An acting owner lists its shard without one domain, so it needs descriptors in two.
-    const bool has_single_descriptor =
-        state_.acting_servers.contains(key.home) && known.entry.state == FragmentState::kMissing &&
-        !item.holders.empty() &&
-        state_.placement.ExcludeDomains(item.holders, {item.holders.front()}).empty();
-    if (has_single_descriptor) member.excluded_holder = item.holders.front();
-    const bool needs_record = item.is_in_kept_group
-                                  ? state_.confirms_losses && !item.has_placeholder
-                                  : MayHaveLostParity(key.home);
-    if (has_single_descriptor || needs_record) unrecorded_.push_back(member);
+    // An acting owner lists its shard without `parity_count` domains, so it needs one more.
+    const std::size_t domain_count = CountDomains(item.holders);
+    const bool lacks_descriptor = state_.acting_servers.contains(key.home) &&
+                                  known.entry.state == FragmentState::kMissing &&
+                                  domain_count != 0 && domain_count <= state_.parity_count;
+    if (lacks_descriptor) member.excluded_holders = item.holders;
+    const bool needs_record =
+        (item.is_in_kept_group && state_.confirms_losses && !item.has_placeholder) ||
+        (!item.has_all_rows && MayHaveLostRows(key.home, domain_count));
+    if (lacks_descriptor || needs_record) unrecorded_.push_back(member);
   }
 
-  // Otherwise a fragment without a group was never acknowledged. It needs no placeholder, with
-  // which its bytes could not return to their old value.
-  bool MayHaveLostParity(ServerId home) const {
-    return state_.repairing_servers.size() > state_.repairing_servers.count(home);
+  // Otherwise a fragment with rows in only `domain_count` domains was never acknowledged. It needs
+  // no placeholder, with which its bytes could not return to their old value.
+  bool MayHaveLostRows(ServerId home, std::size_t domain_count) const {
+    std::vector<ServerId> servers(state_.repairing_servers.begin(), state_.repairing_servers.end());
+    std::erase(servers, home);
+    return !servers.empty() && domain_count + CountDomains(servers) >= state_.parity_count;
+  }
+
+  std::size_t CountDomains(std::vector<ServerId> servers) const {
+    std::ranges::sort(servers);
+    servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
+    return state_.placement.CountDomains(servers);
   }
 
   void FreeFragment(const FragmentKey& key, std::uint64_t saved_size) {
@@ -325,10 +350,13 @@ class Planner {
       remaining.emplace(fragment.member.key, fragment);
     for (const std::size_t index : plan_.freed_groups) {
       const HeldGroup& held = state_.groups[index];
-      if (!IsComplete(held.group) || IsDispersed(held)) continue;
+      if (!IsComplete(held) || IsDispersed(held)) continue;
       std::vector<PlannedMember> members = ListDispersedMembers(held, remaining);
       if (2 * members.size() <= held.group.members.size() + 1) continue;
-      for (const PlannedMember& member : members) remaining.erase(member.key);
+      for (PlannedMember& member : members) {
+        remaining.erase(member.key);
+        member.narrowed_group = index;
+      }
       plan_.new_groups.push_back(std::move(members));
     }
     std::erase_if(unprotected_, [&](const Unprotected& fragment) {
@@ -345,12 +373,19 @@ class Planner {
       if (!candidates.contains(key)) continue;
       keys.insert(state_.acting_servers.contains(key.home) ? keys.begin() : keys.end(), key);
     }
-    DomainOccupancy occupancy(state_.placement);
-    occupancy.Occupy(held.holder, held.holder);
+    DomainOccupancy occupancy = OccupyHolders(held);
+    std::erase_if(keys, [&](const FragmentKey& key) {
+      return !occupancy.Occupy(key.home, state_.GetLocation(state_.fragments.at(key)));
+    });
+    // A member whose index changes must be read for Q, so only the last ones fill the gaps.
+    std::vector<FragmentKey> old_keys;
+    for (const GroupMember& member : held.group.members)
+      old_keys.push_back(member.fragment.GetKey());
+    const auto is_kept = [&](const FragmentKey& key) { return std::ranges::count(keys, key) != 0; };
     std::vector<PlannedMember> members;
-    for (const FragmentKey& key : keys) {
-      if (!occupancy.Occupy(key.home, state_.GetLocation(state_.fragments.at(key)))) continue;
-      members.push_back({key, candidates.at(key).member.is_provisional, held.holder});
+    for (std::size_t index = 0, last = old_keys.size(); index < keys.size(); ++index) {
+      while (!is_kept(old_keys[index])) old_keys[index] = old_keys[--last];
+      members.push_back(candidates.at(old_keys[index]).member);
     }
     return members;
   }
@@ -371,20 +406,21 @@ class Planner {
         return candidates.contains(member.fragment.GetKey());
       };
       if (held.group.members.size() < 2 || !std::ranges::all_of(held.group.members, is_candidate) ||
-          !IsDispersed(held)) {
+          !state_.HasAllRows(held) || !IsDispersed(held)) {
         continue;
       }
-      NarrowGroup& group = groups.emplace_back(NarrowGroup{.parity_size = held.group.GetSize()});
+      NarrowGroup& group = groups.emplace_back(NarrowGroup{.parity_size = held.GetParitySize()});
       std::vector<PlannedMember>& members = group_members.emplace_back();
       for (const GroupMember& member : held.group.members) {
         group.domains.push_back(state_.placement.GetDomain(member.fragment.home));
         group.data_size += member.fragment.GetSize();
         members.push_back(candidates.extract(member.fragment.GetKey()).mapped());
       }
-      members.front().source_holder = held.holder;
+      members.front().merged_group = index;
     }
     std::set<FragmentKey> merged_keys;
-    for (const auto& indexes : PackWholeGroups(groups, state_.max_member_count, kMaxWasteRatio)) {
+    const double max_size_ratio = kMaxWasteRatio * (1 + GetMinParityFraction());
+    for (const auto& indexes : PackWholeGroups(groups, state_.max_member_count, max_size_ratio)) {
       std::vector<PlannedMember>& members = plan_.new_groups.emplace_back();
       for (const std::size_t index : indexes)
         std::ranges::copy(group_members[index], std::back_inserter(members));
@@ -418,7 +454,7 @@ class Planner {
           first_index + packer.AddMember(home, location, takes_two_domains ? 2 : 1);
       if (index == groups.size()) {
         groups.emplace_back();
-        saved_bytes_ -= fragment.size;
+        saved_bytes_ -= state_.parity_count * fragment.size;
       }
       groups[index].push_back(fragment.member);
     }
@@ -436,6 +472,26 @@ class Planner {
 };
 
 }  // namespace
+
+std::vector<ServerId> HeldGroup::ListHolders() const {
+  std::vector<ServerId> holders(rows.size());
+  std::ranges::transform(rows, holders.begin(), &HeldRow::holder);
+  return holders;
+}
+
+bool WindowState::TryAddRow(HeldGroup& held, ServerId holder, const ParityGroup& record) const {
+  const auto conflicts = [&](const HeldRow& row) {
+    return row.id == record.id || placement.GetDomain(row.holder) == placement.GetDomain(holder);
+  };
+  const auto get_key = [](const GroupMember& member) { return member.fragment.GetKey(); };
+  if (GetRowId(held.group.id, 0, parity_count) != GetRowId(record.id, 0, parity_count) ||
+      std::ranges::any_of(held.rows, conflicts) ||
+      !std::ranges::equal(held.group.members, record.members, {}, get_key, get_key)) {
+    return false;
+  }
+  held.rows.push_back({holder, record.id});
+  return true;
+}
 
 bool IsPlaceholder(const ParityGroup& group) {
   if (group.members.size() != 1) return false;

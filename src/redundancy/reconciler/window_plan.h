@@ -20,9 +20,18 @@ struct KnownFragment : WindowFragment {
   bool stays_at_delegate = false;
 };
 
-struct HeldGroup {
+struct HeldRow {
   ServerId holder = 0;
-  ParityGroup group;
+  GroupId id = 0;
+};
+
+// The listed rows of one group. They are distinct, and so are the domains of their holders.
+struct HeldGroup {
+  std::vector<HeldRow> rows;
+  ParityGroup group;  // That of the first row.
+
+  std::vector<ServerId> ListHolders() const;
+  std::uint64_t GetParitySize() const { return rows.size() * group.GetSize(); }
 };
 
 struct WindowState {
@@ -35,6 +44,15 @@ struct WindowState {
     return !CanStoreAtHome(known) && known.entry.state == FragmentState::kRemote
                ? known.entry.delegate
                : known.entry.fragment.home;
+  }
+
+  // Adds `record` to `held` if it is a further row of that group, and returns whether it was.
+  bool TryAddRow(HeldGroup& held, ServerId holder, const ParityGroup& record) const;
+  bool HasAllRows(const HeldGroup& held) const { return held.rows.size() == parity_count; }
+  // Whether `held` shows that the writer of `member` has sent its group. One row would be enough
+  // for I14, but no later pass would then free a row that is still in flight.
+  bool IsFinal(const HeldGroup& held, const GroupMember& member) const {
+    return !member.is_provisional && (HasAllRows(held) || has_absent_disk);
   }
 
   // A member of `groups` that is not here does not exist.
@@ -53,6 +71,7 @@ struct WindowState {
   // Lost fragments get a placeholder even if they have a group, as a lasting record of the loss.
   bool confirms_losses = false;
   bool has_full_disk = false;
+  std::size_t parity_count = 1;
   // 0 without parity.
   std::size_t max_member_count = 0;
   // Shuffles the order in which homes join new groups, and so which are left to hold the parity.
@@ -62,12 +81,12 @@ struct WindowState {
 struct PlannedMember {
   FragmentKey key;  // Stands for the copy if the fragment is trimmed.
   bool is_provisional = false;
-  // It holds an old group with all members of the new one, from which it can derive the parity.
-  ServerId preferred_holder = kNoServer;
-  // For a placeholder: all descriptors of the fragment are in this server's domain so far.
-  ServerId excluded_holder = kNoServer;
-  // It holds an old group of this member, all of whose members are in the new one. Set for one.
-  ServerId source_holder = kNoServer;
+  // Indexes into WindowState::groups. The holders of the first can derive the new rows from
+  // theirs. The members of the second follow from this one on, in the same order.
+  std::optional<std::size_t> narrowed_group;
+  std::optional<std::size_t> merged_group;
+  // For a placeholder that must be in other domains than these descriptors of the fragment.
+  std::vector<ServerId> excluded_holders;
 };
 
 // The steps run in this order, each only after the previous one has succeeded (I14).

@@ -80,11 +80,19 @@ Task<std::uint64_t> DiskRepair::ForEachAffectedFile(FileStep step, std::size_t c
     co_await ForEachConcurrently(recent_files_.size(), concurrency, run_step);
     co_return recent_files_.size();
   }
-  const auto run_step = [&](const ListedFile& file) {
-    return (this->*step)(
-        {file.id, GetCoordinator(file.layout, context_.server_id()), {kAllOffsets}});
-  };
-  co_return co_await ForEachFileOfServer(context_, concurrency, run_step);
+  std::uint64_t file_count = 0;
+  for (const LayoutFilter& is_in_round :
+       ListRepairRounds(context_.peers.view(), context_.server_id())) {
+    const auto run_step = [&](const ListedFile& file) -> Task<> {
+      if (!is_in_round(file.layout)) co_return;
+      const AffectedFile affected{file.id, GetCoordinator(file.layout, context_.server_id()),
+                                  std::vector(1, kAllOffsets)};
+      co_await (this->*step)(affected);
+    };
+    file_count = co_await ForEachFileOfServer(context_, concurrency, run_step);
+    co_await repair_queue_.Drain();
+  }
+  co_return file_count;
 }
 
 Task<> DiskRepair::QueueFile(AffectedFile file) { return repair_queue_.AddFile(file.id); }

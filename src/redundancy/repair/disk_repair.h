@@ -3,6 +3,7 @@
 #include "redundancy/catch_up/catch_up.h"
 #include "redundancy/reconciler/reconcile_range.h"
 #include "redundancy/repair/fragment_repair_queue.h"
+#include "redundancy/repair/repair_rounds.h"
 #include "redundancy/scrub/scrubber.h"
 
 namespace stripeflow {
@@ -22,6 +23,8 @@ class DiskRepair {
   Task<> Run();
   Task<Status> FinishRepair();
   // Runs `step` for each file that may have lost records, and returns the number of files.
+  // A stale disk takes them in the rounds of ListRepairRounds, and drains `repair_queue_` after
+  // each.
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
   Task<> QueueFile(AffectedFile file);
   Task<> ScrubFile(AffectedFile file);

@@ -1,5 +1,6 @@
 #include "redundancy/repair/fetch_service.h"
 
+#include "base/crc32c.h"
 #include "redundancy/reconciler/member_fetch.h"
 #include "redundancy/reconciler/window_plan.h"
 #include "redundancy/store_access.h"
@@ -116,6 +117,8 @@ Task<Result<ParityGroup>> FetchService::HandleFetchParity(CallContext& call,
   const IoPriority priority = GetPriority(request.is_background);
   SF_CO_ASSIGN_OR_RETURN(auto permit, co_await parity_budget_.Acquire(call.session, priority));
   SF_CO_ASSIGN_OR_RETURN(auto groups, co_await FindGroups(context_.store, file, request.member));
+  if (request.group)
+    std::erase_if(groups, [&](const ParityGroup& group) { return group.id != *request.group; });
   if (groups.empty()) co_return MakeNoGroupError(file, request.member);
   SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
                          co_await ReadParityData(context_.store, file, groups[0].id, priority));
@@ -131,7 +134,7 @@ Task<Result<EmptyReply>> FetchService::HandleReconstruct(CallContext& call,
                          co_await FindGroups(context_.store, request.file, request.key));
   if (groups.empty()) co_return MakeNoGroupError(request.file, request.key);
   SF_CO_ASSIGN_OR_RETURN(auto permit, co_await reconstruct_budget_.Acquire(call.session, priority));
-  Status error = MakeError(EIO, "the parity group has lost a second member");
+  Status error = MakeError(EIO, "the parity group has lost more members than it has rows");
   for (ParityGroup& group : groups) {
     Result<ByteVector> data =
         co_await ReconstructMember(request.file, std::move(group), request.key, priority);
@@ -161,10 +164,31 @@ Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGrou
   SF_CO_RETURN_IF_ERROR(CheckUsableParity(group, parity.view));
   ByteVector data(parity.view.begin(), parity.view.end());
   parity = {};  // Unpins the cache before waiting for other servers.
+  const auto fetch_other_row = [&](GroupId id) {
+    return FetchRow(file, id, target->fragment, priority);
+  };
   const ReconstructionSources sources{MakeFetcher(context_.peers, file, options),
-                                      kMemberFetchConcurrency};
+                                      kMemberFetchConcurrency, context_.settings.parity_count,
+                                      fetch_other_row};
   co_return co_await ReconstructFragment(context_.loop, target->fragment, group, std::move(data),
                                          sources);
+}
+
+Task<Result<ByteVector>> FetchService::FetchRow(FileId file, GroupId id, const Fragment& member,
+                                                IoPriority priority) {
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
+  std::vector<ServerId> servers = layout->servers;
+  std::erase(servers, context_.server_id());
+  const FetchParityRequest request{file, member.GetKey(), priority == IoPriority::kBackground, id};
+  const auto ask_holder = [this, &request](ServerId holder) -> Task<Result<ByteVector>> {
+    ByteVector data;
+    SF_CO_ASSIGN_OR_RETURN(const ParityGroup row,
+                           co_await context_.peers.Call(holder, request, kFetchTimeout, &data));
+    if (ComputeCrc32c(data) == row.crc) co_return data;
+    co_return MakeError(EIO, "group={} from holder={} fails its checksum", row.id, holder);
+  };
+  co_return co_await SearchHolders<ByteVector>(context_.loop, servers, member,
+                                               /*trusts_hint=*/false, ask_holder);
 }
 
 }  // namespace stripeflow

@@ -22,6 +22,9 @@ class FetchService {
   Task<Result<ByteVector>> ReconstructMember(FileId file, ParityGroup group, FragmentKey key,
                                              IoPriority priority);
 
+  // Returns the verified parity `id`, which has `member`, from whichever server holds it.
+  Task<Result<ByteVector>> FetchRow(FileId file, GroupId id, const Fragment& member,
+                                    IoPriority priority);
   IoPriority GetDiskPriority(IoPriority priority, bool is_sequential) const;
 
   RedundancyContext& context_;

@@ -131,9 +131,11 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
   SF_CO_RETURN_IF_ERROR(layout);
   const bool has_absent_disk = context_.peers.view().HasAbsentDisk(**layout);
   const std::uint64_t fence_count = context_.peers.fence_count();
-  const bool was_unconfirmed = unconfirmed_.Contains(file, entry);
+  // With one row, an absent disk may hold all of a group.
+  const bool may_revoke = unconfirmed_.MayRevoke(file, entry) &&
+                          (!has_absent_disk || context_.settings.parity_count > 1);
   Result<ByteVector> data = co_await FetchData(file, entry, priority);
-  if (IsLossError(data.status()) && was_unconfirmed && !has_absent_disk) {
+  if (IsLossError(data.status()) && may_revoke) {
     const Result<bool> is_revoked = co_await fragment_revoker_.TryRevoke(file, **layout, entry);
     if (!is_revoked.ok() || *is_revoked) {
       // The caller starts again from the index.

@@ -7,12 +7,10 @@
 namespace stripeflow {
 namespace {
 
-Task<Status> SendToOtherDomain(RedundancyContext& context, const UpdateFile& record) {
+Task<Status> CopyLossMark(RedundancyContext& context, const UpdateFile& record) {
   SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context.layouts.GetLayout(record.file));
   if (layout->redundancy != Redundancy::kParity) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(const ServerId holder, ChooseMarkHolder(context, *layout));
-  const MergeStateRequest request{record.file, record.update};
-  co_return GetStatus(co_await context.peers.Call(holder, request, kIndexCallTimeout));
+  co_return co_await SendToOtherDomains(context, record.file, *layout, record.update);
 }
 
 }  // namespace
@@ -26,11 +24,11 @@ Task<Status> MarkLostFragment(RedundancyContext& context, FileId file, FragmentK
   }
   // The store of an acting owner is only a cache, so it must not get ahead of the copy.
   if (context.IsActing()) {
-    SF_CO_RETURN_IF_ERROR(co_await SendToOtherDomain(context, record));
+    SF_CO_RETURN_IF_ERROR(co_await CopyLossMark(context, record));
     co_return co_await AppendRecord(context, record);
   }
   const Status status = co_await AppendRecord(context, record);
-  SF_CO_RETURN_IF_ERROR(co_await SendToOtherDomain(context, record));
+  SF_CO_RETURN_IF_ERROR(co_await CopyLossMark(context, record));
   co_return status;
 }
 

@@ -4,7 +4,8 @@
 
 namespace stripeflow {
 
-// Extends this home's LossMark over `key`, on its disk and, with parity, in another domain.
+// Extends this home's LossMark over `key`, on its disk and, with parity, in `parity_count` other
+// domains.
 Task<Status> MarkLostFragment(RedundancyContext& context, FileId file, FragmentKey key);
 
 }  // namespace stripeflow

@@ -19,22 +19,26 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
   if (!is_live) co_return false;
   // Without the fence first, which would end every pass that tries to restore a lost fragment.
   FindGroupRequest request{file, key, context_.options.incarnation};
-  SF_CO_ASSIGN_OR_RETURN(bool may_have_group, co_await MayHaveGroup(layout, entry, request));
-  if (may_have_group) co_return false;
+  SF_CO_ASSIGN_OR_RETURN(RowSurvey survey, co_await SurveyRows(layout, entry, request));
+  if (survey.MayHaveBeenProtected()) co_return false;
 
   SF_CO_RETURN_IF_ERROR(CheckWriterCanBeFenced(key.version));
   SF_CO_RETURN_IF_ERROR(context_.CheckNotRevoking(file, key));
   context_.revoking_fragments.emplace(file, key);
   const ScopeExit end_revocation([&] { context_.revoking_fragments.erase({file, key}); });
   request.fences_groups = true;
-  SF_CO_ASSIGN_OR_RETURN(may_have_group, co_await MayHaveGroup(layout, entry, request));
-  if (may_have_group) {
+  SF_CO_ASSIGN_OR_RETURN(survey, co_await SurveyRows(layout, entry, request));
+  if (survey.MayHaveBeenProtected()) {
     co_return MakeError(kRetryError, "the fragment at local_offset={} has got a group", key.offset);
   }
   // The writer may have pinned it meanwhile.
   SF_CO_RETURN_IF_ERROR(CheckWriterCanBeFenced(key.version));
-  if (context_.IsActing()) {
-    // The copy would be listed again.
+  // The fragment would be listed again from a row or from its copy.
+  for (const RowSurvey::Row& row : survey.rows()) {
+    const FreeRowRequest freeing{file, key, request.home_incarnation, row.found.id};
+    SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(row.holder, freeing, kIndexCallTimeout));
+  }
+  if (context_.IsActing() && entry.state == FragmentState::kRemote) {
     const FreeCopiesRequest release{file, std::vector<FragmentKey>(1, key),
                                     Dependency{key.home, request.home_incarnation}};
     SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(entry.delegate, release, kIndexCallTimeout));
@@ -46,22 +50,22 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
   co_return true;
 }
 
-Task<Result<bool>> FragmentRevoker::MayHaveGroup(const Layout& layout, const FragmentEntry& entry,
-                                                 const FindGroupRequest& request) {
-  bool may_have_group = false;
+Task<Result<RowSurvey>> FragmentRevoker::SurveyRows(const Layout& layout,
+                                                    const FragmentEntry& entry,
+                                                    const FindGroupRequest& request) {
+  RowSurvey survey(Placement(context_.peers.view(), layout), context_.settings.parity_count,
+                   ListOwnServers(entry));
   const auto ask_server = [&](std::size_t index) -> Task<Status> {
     const ServerId server = layout.servers[index];
     SF_CO_ASSIGN_OR_RETURN(const FindGroupReply reply,
                            co_await context_.peers.Call(server, request, kIndexCallTimeout));
-    may_have_group |=
-        reply.has_group ||
-        (reply.may_have_lost_group && MayHoldGroup(context_.peers.view(), layout, server, entry));
+    survey.AddReply(server, reply);
     co_return Status();
   };
   const std::size_t count = layout.servers.size();
   const Status status = co_await TryForEach(count, count, ask_server);
-  if (!may_have_group) SF_CO_RETURN_IF_ERROR(status);
-  co_return may_have_group;
+  if (!survey.MayHaveBeenProtected()) SF_CO_RETURN_IF_ERROR(status);
+  co_return survey;
 }
 
 Status FragmentRevoker::CheckWriterCanBeFenced(Version version) const {

@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "protocol/lost_domains.h"
+#include "protocol/placement.h"
 #include "redundancy/reconciler/fragment_window.h"
 #include "redundancy/reconciler/window_plan.h"
 #include "redundancy/store_access.h"
@@ -9,11 +10,9 @@
 
 namespace stripeflow {
 
-bool MayHoldGroup(const ClusterView& view, const Layout& layout, ServerId server,
-                  const FragmentEntry& entry) {
-  return !ShareFailureDomain(view, layout, server, entry.fragment.home) &&
-         (entry.state != FragmentState::kRemote ||
-          !ShareFailureDomain(view, layout, server, entry.delegate));
+std::vector<ServerId> ListOwnServers(const FragmentEntry& entry) {
+  if (entry.state != FragmentState::kRemote) return {entry.fragment.home};
+  return {entry.fragment.home, entry.delegate};
 }
 
 LocationRevoker::LocationRevoker(RedundancyContext& context, DamageMarker& marker)
@@ -29,11 +28,21 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
   const ScopeExit end_revocation([&] { context_.revoking_fragments.erase({file, key}); });
   co_await context_.store.WaitForPendingAppends();
   const ClusterView view = context_.peers.view();
-  SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await ProbeServerSet(file, layout, entry));
+  SF_CO_ASSIGN_OR_RETURN(std::vector<ServerId> lacking_servers,
+                         co_await ProbeServerSet(file, layout, entry));
+  // The home's rolled-back disk may list a freed fragment, so its own loss does not count.
+  const auto may_hide_group = [&] {
+    return CountLostDomains(
+               view, layout,
+               Placement(view, layout).ExcludeDomains(lacking_servers, ListOwnServers(entry))) >=
+           context_.settings.parity_count;
+  };
+  const bool is_damaged = may_hide_group();
   for (const ServerId server : layout.servers) {
     const ServerInfo* info = view.FindServer(server);
-    if ((info != nullptr && info->HasAbsentDisk() &&
-         (MayHoldGroup(view, layout, server, entry) || is_damaged)) ||
+    const bool is_absent = info != nullptr && info->HasAbsentDisk();
+    if (is_absent) lacking_servers.push_back(server);
+    if ((is_absent && may_hide_group()) ||
         view.IsActing(server) != context_.peers.view().IsActing(server)) {
       co_return MakeError(kRetryError, "the disk of server={} is absent", server);
     }
@@ -54,32 +63,29 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
   co_return co_await AppendRecord(context_, revocation);
 }
 
-Task<Result<bool>> LocationRevoker::ProbeServerSet(FileId file, const Layout& layout,
-                                                   const FragmentEntry& entry) {
+Task<Result<std::vector<ServerId>>> LocationRevoker::ProbeServerSet(FileId file,
+                                                                    const Layout& layout,
+                                                                    const FragmentEntry& entry) {
   ProbeRequest request{file,
                        entry.fragment.GetKey(),
                        {.server = entry.delegate},
                        {context_.server_id(), context_.options.incarnation}};
-  bool has_lost_records = false;
+  std::vector<ServerId> lossy_servers;
   const auto probe_server = [&](ServerId server) -> Task<Status> {
     SF_CO_ASSIGN_OR_RETURN(const ProbeReply reply,
                            co_await context_.peers.Call(server, request, kIndexCallTimeout));
     if (reply.has_copy) {
       co_return MakeError(EEXIST, "server={} has the fragment or its parity", server);
     }
-    if (server == entry.delegate) {
-      request.delegate.incarnation = reply.incarnation;
-    } else if (MayHoldGroup(context_.peers.view(), layout, server, entry)) {
-      // The home's rolled-back disk may list a freed fragment.
-      has_lost_records |= reply.has_lost_records;
-    }
+    if (server == entry.delegate) request.delegate.incarnation = reply.incarnation;
+    if (reply.has_lost_records) lossy_servers.push_back(server);
     co_return Status();
   };
   SF_CO_RETURN_IF_ERROR(co_await probe_server(entry.delegate));
   const auto probe_index = [&](std::size_t index) { return probe_server(layout.servers[index]); };
   SF_CO_RETURN_IF_ERROR(
       co_await TryForEach(layout.servers.size(), layout.servers.size(), probe_index));
-  co_return has_lost_records;
+  co_return lossy_servers;
 }
 
 Task<Result<ProbeReply>> LocationRevoker::HandleProbe(ProbeRequest request) {

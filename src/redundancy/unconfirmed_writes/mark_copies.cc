@@ -5,9 +5,9 @@
 
 namespace stripeflow {
 
-Result<ServerId> ChooseMarkHolder(RedundancyContext& context, const Layout& layout) {
-  std::vector<ServerId> targets =
-      Placement(context.peers.view(), layout).ExcludeDomains(layout.servers, {context.server_id()});
+Result<std::vector<ServerId>> ChooseMarkHolders(RedundancyContext& context, const Layout& layout) {
+  const Placement placement(context.peers.view(), layout);
+  std::vector<ServerId> targets = placement.ExcludeDomains(layout.servers, {context.server_id()});
   std::erase_if(targets, [&](ServerId id) {
     return !context.peers.Contains(id) || !context.peers.view().FindServer(id)->HasLiveDisk();
   });
@@ -15,17 +15,29 @@ Result<ServerId> ChooseMarkHolder(RedundancyContext& context, const Layout& layo
     return MakeError(kRetryError, "no domain but that of server={} has a live disk",
                      context.server_id());
   }
-  return targets[context.loop.GenerateRandom() % targets.size()];
+  std::vector<ServerId> holders;
+  while (!targets.empty() && holders.size() < context.settings.parity_count) {
+    holders.push_back(targets[context.loop.GenerateRandom() % targets.size()]);
+    targets = placement.ExcludeDomains(std::move(targets), holders);
+  }
+  return holders;
+}
+
+Task<Status> SendToOtherDomains(RedundancyContext& context, FileId file, const Layout& layout,
+                                FileState state) {
+  SF_CO_ASSIGN_OR_RETURN(const std::vector<ServerId> holders, ChooseMarkHolders(context, layout));
+  const MergeStateRequest request{file, std::move(state)};
+  for (const ServerId holder : holders)
+    SF_CO_RETURN_IF_ERROR(co_await context.peers.Call(holder, request, kIndexCallTimeout));
+  co_return Status();
 }
 
 Task<Status> CopyMarksToOtherDomain(RedundancyContext& context, FileId file, const Layout& layout) {
   if (context.IsActing()) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context.store.GetFileState(file));
   if (state.marks.empty() && state.damage_marks.empty()) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(const ServerId target, ChooseMarkHolder(context, layout));
-  const MergeStateRequest request{file, {.marks = state.marks, .damage_marks = state.damage_marks}};
-  const auto reply = co_await context.peers.Call(target, request, kIndexCallTimeout);
-  co_return reply.status();
+  const FileState marks{.marks = state.marks, .damage_marks = state.damage_marks};
+  co_return co_await SendToOtherDomains(context, file, layout, marks);
 }
 
 }  // namespace stripeflow

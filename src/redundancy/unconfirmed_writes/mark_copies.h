@@ -4,10 +4,15 @@
 
 namespace stripeflow {
 
-// Returns a random server of `layout` with a live disk in another failure domain, or kRetryError.
-Result<ServerId> ChooseMarkHolder(RedundancyContext& context, const Layout& layout);
+// Returns random servers of `layout` with live disks, in `parity_count` other failure domains or in
+// as many as there are. kRetryError if there is none.
+Result<std::vector<ServerId>> ChooseMarkHolders(RedundancyContext& context, const Layout& layout);
 
-// Stores this disk's size marks and damage marks of `file` on one server of another failure domain.
+// Stores `state` of `file` on such servers.
+Task<Status> SendToOtherDomains(RedundancyContext& context, FileId file, const Layout& layout,
+                                FileState state);
+
+// The same for this disk's size marks and damage marks.
 Task<Status> CopyMarksToOtherDomain(RedundancyContext& context, FileId file, const Layout& layout);
 
 }  // namespace stripeflow

@@ -28,9 +28,13 @@ MarkReplicator::MarkReplicator(RedundancyContext& context)
 void MarkReplicator::NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders) {
   const auto self = std::ranges::find(holders, context_.server_id(), &Dependency::server);
   if (holders.empty() || context_.settings.redundancy != Redundancy::kParity) return;
-  // Each holder checks the next one, so the last copy that remains gets a second.
-  const auto next = self == holders.end() || self + 1 == holders.end() ? holders.begin() : self + 1;
-  if (next != self) AddPendingFile(next->server, update.file, update.update);
+  // Each holder checks the next ones, so the last copy that remains gets the others.
+  auto next = self;
+  for (std::size_t count = 0; count < context_.settings.parity_count; ++count) {
+    next = next == holders.end() || next + 1 == holders.end() ? holders.begin() : next + 1;
+    if (next == self) break;
+    AddPendingFile(next->server, update.file, update.update);
+  }
 }
 
 void MarkReplicator::AddPendingFile(ServerId target, FileId file, const FileState& state) {
@@ -76,7 +80,8 @@ Task<Status> MarkReplicator::AddRecentFiles() {
       if (marks.empty()) continue;
       // A mark's home is in the server set, which saves the lookup of the layout.
       const auto mark = std::ranges::find_if(marks, is_elsewhere);
-      AddPendingFile(mark != marks.end() ? mark->home : kNoServer, listing.file);
+      const bool is_enough = mark != marks.end() && context_.settings.parity_count == 1;
+      AddPendingFile(is_enough ? mark->home : kNoServer, listing.file);
     }
     listing_cursor_.reset();
     if (files.size() == limit) listing_cursor_ = files.back().file + 1;
@@ -95,13 +100,10 @@ Task<> MarkReplicator::Replicate(PendingMap pending) {
         .push_back({file, std::move(state.marks)});
   }
   const auto assign_file = [&](std::size_t index) -> Task<> {
-    FileMarks& file = unassigned_files[index];
-    const Result<ServerId> target = co_await ChooseTarget(file.file);
-    if (!target.ok()) {
-      RecordFailure(file.file);
-    } else if (*target != kNoServer) {
-      files_by_target[*target].push_back(std::move(file));
-    }
+    const FileMarks& file = unassigned_files[index];
+    const Result<std::vector<ServerId>> targets = co_await ChooseTargets(file.file);
+    if (!targets.ok()) co_return RecordFailure(file.file);
+    for (const ServerId target : *targets) files_by_target[target].push_back(file);
   };
   co_await ForEachConcurrently(unassigned_files.size(), kConcurrentLookupCount, assign_file);
   auto next_target = files_by_target.begin();
@@ -114,17 +116,17 @@ Task<> MarkReplicator::Replicate(PendingMap pending) {
   co_await ForEachConcurrently(files_by_target.size(), kConcurrentTargetCount, send_to_next_target);
 }
 
-Task<Result<ServerId>> MarkReplicator::ChooseTarget(FileId file) {
+Task<Result<std::vector<ServerId>>> MarkReplicator::ChooseTargets(FileId file) {
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
-  if (state.marks.empty()) co_return kNoServer;
+  if (state.marks.empty()) co_return std::vector<ServerId>();
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
-  if (layout.status().code() == ESTALE) co_return kNoServer;
+  if (layout.status().code() == ESTALE) co_return std::vector<ServerId>();
   SF_CO_RETURN_IF_ERROR(layout);
   if ((*layout)->redundancy != Redundancy::kParity ||
       !IsInServerSet(**layout, context_.server_id())) {
-    co_return kNoServer;
+    co_return std::vector<ServerId>();
   }
-  co_return ChooseMarkHolder(context_, **layout);
+  co_return ChooseMarkHolders(context_, **layout);
 }
 
 Task<Status> MarkReplicator::SendMarks(ServerId target, std::span<const FileMarks> files) {

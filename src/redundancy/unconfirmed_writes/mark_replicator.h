@@ -8,8 +8,8 @@
 
 namespace stripeflow {
 
-// Gives each size mark of this disk a copy in another failure domain. A write that fails may store
-// only one of its two copies, and a size query may skip one server, so the size of an idle file
+// Gives each size mark of this disk copies in `parity_count` other failure domains. A write that
+// fails may store only one, and a size query may skip some servers, so the size of an idle file
 // would otherwise depend on which servers answer first.
 class MarkReplicator {
  public:
@@ -23,7 +23,7 @@ class MarkReplicator {
   bool has_backlog() const { return has_backlog_; }
 
  private:
-  // By the server that should have the marks, or kNoServer for any in another domain. A state
+  // By the server that should have the marks, or kNoServer for any in other domains. A state
   // without marks stands for all marks of the file.
   using PendingMap = std::map<std::pair<ServerId, FileId>, FileState>;
 
@@ -32,8 +32,8 @@ class MarkReplicator {
   // Continues the listing of the recent files, until it ends or `pending_` is half full.
   Task<Status> AddRecentFiles();
   Task<> Replicate(PendingMap pending);
-  // Returns kNoServer if the file needs no copy.
-  Task<Result<ServerId>> ChooseTarget(FileId file);
+  // Returns none if the file needs no copy.
+  Task<Result<std::vector<ServerId>>> ChooseTargets(FileId file);
   Task<Status> SendMarks(ServerId target, std::span<const FileMarks> files);
   void RecordFailure(FileId file);
   Task<Result<FileMarks>> HandleGetMarks(GetMarksRequest request);

@@ -14,6 +14,7 @@ class MirrorService {
 
  private:
   Task<Result<FindGroupReply>> HandleFindGroup(FindGroupRequest request);
+  Task<Result<EmptyReply>> HandleFreeRow(FreeRowRequest request);
   Task<Result<EmptyReply>> HandleMirror(MirrorRequest request);
 
   RedundancyContext& context_;

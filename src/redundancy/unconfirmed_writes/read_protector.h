@@ -8,8 +8,8 @@
 
 namespace stripeflow {
 
-// Makes sure that an unconfirmed fragment is in a group before a read returns its bytes (I24). It
-// looks for the writer's group, and otherwise has any server of another domain store a mirror.
+// Makes sure that an unconfirmed fragment is in a whole group before a read returns its bytes
+// (I24). It looks for the writer's group, and otherwise has servers of other domains store mirrors.
 // If none has room, it revokes a fragment that cannot have been acknowledged.
 class ReadProtector {
  public:
@@ -30,12 +30,17 @@ class ReadProtector {
   };
 
   Task<Status> FindOrCreateGroup(FileId file, FragmentEntry entry);
-  Task<Status> FindGroup(FileId file, const Layout& layout, const Fragment& fragment);
-  // The servers with disks outside the domains of `entry`; only the live ones, if there are any.
-  std::vector<ServerId> ListMirrorHolders(const Layout& layout, const FragmentEntry& entry) const;
-  // ENOSPC if all `holders` are full.
-  Task<Status> CreateMirror(FileId file, const FragmentEntry& entry,
-                            const std::vector<ServerId>& holders);
+  Task<Status> FindGroup(FileId file, const Layout& layout, const FragmentEntry& entry);
+  // The servers with disks outside the domains of `occupied`; only the live ones, if there are any.
+  std::vector<ServerId> ListMirrorHolders(const Layout& layout,
+                                          std::vector<ServerId> occupied) const;
+  // Stores one for each row, as far as domains are left. ENOSPC if all those for a row are full.
+  Task<Status> CreateMirrors(FileId file, const Layout& layout, const FragmentEntry& entry);
+  // Returns the one of `holders` that has stored the mirror.
+  Task<Result<ServerId>> SendMirror(const MirrorRequest& request,
+                                    const std::vector<ServerId>& holders);
+  // Lets reads return `entry` without a whole group.
+  Task<Status> ExposeFragment(const FragmentEntry& entry);
   // Returns kRetryError once `entry` is revoked, and succeeds if its write may be acknowledged.
   Task<Status> RevokeOrExpose(FileId file, const Layout& layout, const FragmentEntry& entry);
 

@@ -60,22 +60,28 @@ void UnconfirmedFragments::Confirm(const FileFragmentKey& fragment) {
 
 bool UnconfirmedFragments::Contains(FileId file, const FragmentEntry& entry) const {
   const FileFragmentKey fragment{file, entry.fragment.GetKey()};
-  // A missing fragment is known from its group, and a pass trims only protected ones.
-  if (entry.state == FragmentState::kMissing || fragment.key.tag != 0) return false;
+  if (fragment.key.tag != 0) return false;  // A pass trims only protected fragments.
+  if (entry.state == FragmentState::kMissing && !MayHaveLoneRow(entry)) return false;
   if (admission_times_.contains(fragment)) return true;
   bool is_unlisted = unlisted_versions_ && unlisted_versions_->Contains(fragment.key.version);
   // A delegate keeps the copy of a failed write past the version floor until it asks the home.
   is_unlisted |= unlisted_versions_ && entry.state == FragmentState::kRemote &&
                  fragment.key.version < unlisted_versions_->end;
-  // ShardLister sets the hint only if it has listed a group.
+  // ShardLister sets the hint only if it has listed a whole group.
   if (context_.IsActing()) is_unlisted |= entry.fragment.holder_hint == kNoServer;
   return is_unlisted && !confirmed_fragments_.contains(fragment);
 }
 
 bool UnconfirmedFragments::MayRevoke(FileId file, const FragmentEntry& entry) const {
+  if (MayHaveLoneRow(entry)) return true;
   return Contains(file, entry) &&
          (entry.state == FragmentState::kRemote || entry.fragment.version >= initial_bound_ ||
           admission_times_.contains({file, entry.fragment.GetKey()}));
+}
+
+bool UnconfirmedFragments::MayHaveLoneRow(const FragmentEntry& entry) const {
+  return entry.state == FragmentState::kMissing && entry.fragment.tag == 0 &&
+         context_.settings.parity_count > 1;
 }
 
 std::vector<FileFragmentKey> UnconfirmedFragments::ListAdmittedBefore(TimePoint time) const {

@@ -32,7 +32,8 @@ class UnconfirmedFragments {
   Status AdmitFragment(FileId file, const FragmentKey& key);
   void Confirm(const FileFragmentKey& fragment);
   bool Contains(FileId file, const FragmentEntry& entry) const;
-  // Contains, but without the stored fragments that the bound at the start had covered.
+  // Contains, but without the stored fragments that the bound at the start had covered, and with
+  // the missing ones that may have a lone row.
   bool MayRevoke(FileId file, const FragmentEntry& entry) const;
   // Whether `fragment` is unconfirmed, and was admitted after `time`.
   bool IsAdmittedAfter(const FileFragmentKey& fragment, TimePoint time) const {
@@ -51,6 +52,8 @@ class UnconfirmedFragments {
   void ConfirmUnlistedVersions(VersionRange versions);
 
  private:
+  // A missing fragment is known from one row, and its write may have failed before the other.
+  bool MayHaveLoneRow(const FragmentEntry& entry) const;
   Task<> LogBoundPeriodically();
   // Logs the lowest unconfirmed version, or `limit` if that is lower.
   void LogBound(Version limit);

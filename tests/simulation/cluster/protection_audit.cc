@@ -1,8 +1,10 @@
 #include "simulation/cluster/protection_audit.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
+#include "protocol/parity_code.h"
 #include "redundancy/reconciler/winner_sweep.h"
 #include "simulation/cluster/store_contents.h"
 
@@ -18,7 +20,19 @@ bool HasDistinctDomains(const Cluster& cluster, ServerId holder, const ParityGro
   });
 }
 
-// The members of the groups that meet I19, and whose members all have their data on some server.
+// Whether the `rows` of one group, by row and domain, decode together after any tolerated loss.
+bool HasAllRows(const std::set<std::pair<std::size_t, ServerId>>& rows, std::size_t member_count,
+                std::size_t parity_count) {
+  const auto has_partner = [&](const auto& row) {
+    return std::ranges::any_of(rows, [&](const auto& other) {
+      return other.second != row.second && (other.first != row.first || member_count == 1);
+    });
+  };
+  return parity_count == 1 || std::ranges::any_of(rows, has_partner);
+}
+
+// The members of the groups that have all rows and meet I19, and whose members all have their data
+// on some server.
 KeySet FindProtectedFragments(const Cluster& cluster, const std::vector<FileRecords>& all_records) {
   KeySet stored_keys;
   for (const FileRecords& records : all_records) {
@@ -27,16 +41,27 @@ KeySet FindProtectedFragments(const Cluster& cluster, const std::vector<FileReco
       stored_keys.emplace(records.file, stored.entry.fragment.GetKey());
     }
   }
-  KeySet protected_keys;
+  const std::size_t parity_count = cluster.config.parity_count;
+  using MemberList = std::vector<std::pair<FileId, FragmentKey>>;
+  std::map<std::pair<GroupId, MemberList>, std::set<std::pair<std::size_t, ServerId>>> groups;
   for (const FileRecords& records : all_records) {
     for (const StoredGroup& stored : records.groups) {
-      if (!HasDistinctDomains(cluster, records.server, stored.group)) continue;
-      KeySet keys;
-      for (const GroupMember& member : stored.group.members) {
-        keys.emplace(records.file, member.fragment.GetKey());
-      }
-      if (std::ranges::includes(stored_keys, keys)) protected_keys.merge(keys);
+      const ParityGroup& group = stored.group;
+      if (!HasDistinctDomains(cluster, records.server, group)) continue;
+      MemberList keys;
+      for (const GroupMember& member : group.members)
+        keys.emplace_back(records.file, member.fragment.GetKey());
+      // All mirrors of a fragment are equal.
+      const GroupId id = keys.size() == 1 ? 0 : GetRowId(group.id, 0, parity_count);
+      groups[{id, keys}].emplace(GetParityRow(group.id, parity_count),
+                                 cluster.ListDomain(records.server)[0]);
     }
+  }
+  KeySet protected_keys;
+  for (const auto& [group, rows] : groups) {
+    const KeySet keys(group.second.begin(), group.second.end());
+    if (HasAllRows(rows, keys.size(), parity_count) && std::ranges::includes(stored_keys, keys))
+      protected_keys.insert(keys.begin(), keys.end());
   }
   return protected_keys;
 }

@@ -26,7 +26,7 @@ class WindowPlanTest : public ::testing::Test {
     return fragment.GetKey();
   }
   void AddGroup(const std::vector<FragmentKey>& keys, bool is_provisional = false) {
-    ParityGroup& group = state_.groups.emplace_back(HeldGroup{.holder = 99}).group;
+    ParityGroup& group = state_.groups.emplace_back(HeldGroup{.rows = {{99}}}).group;
     for (const FragmentKey& key : keys) {
       group.members.push_back(
           {.fragment = state_.fragments.at(key).entry.fragment, .is_provisional = is_provisional});
@@ -50,6 +50,74 @@ class WindowPlanTest : public ::testing::Test {
   WindowState state_{.max_member_count = 3};
   Version last_version_ = 0;
 };
+
+class TwoRowPlanTest : public WindowPlanTest {
+ protected:
+  TwoRowPlanTest() { state_.parity_count = 2; }
+
+  // AddGroup adds only row 0.
+  void AddWholeGroup(const std::vector<FragmentKey>& keys) {
+    AddGroup(keys);
+    state_.groups.back().rows.push_back({98, 1});
+  }
+};
+
+TEST_F(TwoRowPlanTest, JoinsOnlyTheOtherRowOfTheSameMembersInAnotherDomain) {
+  AddGroup({AddFragment(0, 0), AddFragment(1, 0)});
+  HeldGroup& held = state_.groups.front();
+  const std::vector<GroupMember>& members = held.group.members;
+  EXPECT_FALSE(state_.TryAddRow(held, 98, {0, members}));
+  EXPECT_FALSE(state_.TryAddRow(held, 98, {3, members}));
+  EXPECT_FALSE(state_.TryAddRow(held, 99, {1, members}));
+  EXPECT_FALSE(state_.TryAddRow(held, 98, {1, {members[1], members[0]}}));
+  EXPECT_TRUE(state_.TryAddRow(held, 98, {1, members}));
+  EXPECT_TRUE(PlanProtection(state_).IsEmpty());
+}
+
+TEST_F(TwoRowPlanTest, ReplacesALoneRow) {
+  AddGroup({AddFragment(0, 0), AddFragment(1, 0)});
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(GetRegroupedKeys(plan), SizeIs(2));
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0));
+}
+
+TEST_F(TwoRowPlanTest, ReclamationLeavesALoneRowToItsWriterAndKeepsWhatItHides) {
+  state_.is_reclamation = true;
+  AddWholeGroup({AddFragment(0, 0, 0)});
+  AddGroup({AddFragment(0, 0), AddFragment(1, 0)});
+  EXPECT_TRUE(PlanProtection(state_).IsEmpty());
+}
+
+TEST_F(TwoRowPlanTest, FreeingKeepsWhatAFragmentWithALoneRowHides) {
+  AddWholeGroup({AddFragment(0, 0, 0)});
+  AddGroup({AddFragment(0, 0), AddFragment(1, 0)});
+  EXPECT_TRUE(PlanFreeing(state_).IsEmpty());
+}
+
+TEST_F(TwoRowPlanTest, NarrowingMovesOnlyTheLastMember) {
+  state_.max_member_count = 5;
+  std::vector<FragmentKey> keys(5);
+  for (ServerId home = 0; home < keys.size(); ++home) keys[home] = AddFragment(home, 0);
+  AddWholeGroup(keys);
+  state_.acting_servers = {3};
+  state_.fragments.at(keys[3]).entry.state = FragmentState::kRemote;
+  state_.fragments.at(keys[3]).entry.delegate = 1;
+  const WindowPlan plan = PlanProtection(state_);
+  std::vector<ServerId> homes;
+  for (const PlannedMember& member : plan.new_groups.at(0)) homes.push_back(member.key.home);
+  EXPECT_THAT(homes, ElementsAre(0, 4, 2, 3));
+}
+
+TEST_F(TwoRowPlanTest, LostFragmentGetsAPlaceholderOnlyIfAllItsMissingRowsMayBeLost) {
+  const FragmentKey lost = AddFragment(0, 0);
+  state_.fragments.at(lost).is_readable = false;
+  state_.repairing_servers = {0, 5};
+  EXPECT_THAT(PlanProtection(state_).new_groups, IsEmpty());
+  AddGroup({lost, AddFragment(1, 0, 0)});
+  EXPECT_THAT(GetRegroupedKeys(PlanProtection(state_)), ElementsAre(lost));
+  state_.groups.back().rows.push_back({98, 1});
+  EXPECT_THAT(PlanProtection(state_).new_groups, IsEmpty());
+}
 
 TEST_F(WindowPlanTest, LeavesProtectedLiveDataAlone) {
   AddGroup({AddFragment(0, 0), AddFragment(1, 0), AddFragment(2, 0)});
@@ -263,7 +331,7 @@ TEST_F(WindowPlanTest, GroupOfARebuiltMemberLosesOnlyTheMemberAtItsDelegate) {
   state_.fragments.at(keys[3]).entry.delegate = 1;
   const WindowPlan plan = PlanProtection(state_);
   ASSERT_THAT(plan.new_groups, ElementsAre(SizeIs(3), SizeIs(1)));
-  EXPECT_EQ(plan.new_groups[0][0].preferred_holder, state_.groups[0].holder);
+  EXPECT_EQ(plan.new_groups[0][0].narrowed_group, 0U);
   EXPECT_EQ(plan.new_groups[1][0].key, keys[1]);
   EXPECT_THAT(plan.freed_groups, ElementsAre(0));
 }
