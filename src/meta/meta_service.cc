@@ -23,6 +23,8 @@
 #include "meta/namespace/file_queries.h"
 #include "meta/namespace/migration_manager.h"
 #include "meta/namespace/request_expiry.h"
+#include "meta/placement/pool_updater.h"
+#include "meta/placement/weights.h"
 #include "meta/quota/load_table.h"
 #include "meta/quota/quota_manager.h"
 #include "meta/restore/etcd_position_sampler.h"
@@ -63,8 +65,9 @@ constexpr bool kNeedsWitnesses =
               GetQuotaRequest, TestLockRequest, ListSilentSessionsRequest, CheckNotMigratedRequest,
               CheckNotRestoredRequest, GetMembershipSnapshotRequest, WaitForSnapshotsRequest,
               FileIdFloorRequest, ProgressBarrierRequest, ShutDownRequest, SetDrainingRequest,
-              UpdateDomainRequest, ReportSpaceRequest, ReportUnreachableRequest, OpenSessionRequest,
-              CloseSessionRequest, ReleaseOrphanRequest, UpdateWitnessesRequest>;
+              UpdateDomainRequest, ReportSpaceRequest, ReportFreeSpaceRequest,
+              ReportUnreachableRequest, OpenSessionRequest, CloseSessionRequest,
+              ReleaseOrphanRequest, UpdateWitnessesRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -94,6 +97,7 @@ class RunningService final : public MetaService {
                options.has_failover && settings.redundancy == Redundancy::kParity),
         events_(control_runner_, guard_),
         event_compactor_(runner_, options.max_event_count),
+        pools_(runner_, views_, layouts_, options.pool_limits),
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
         membership_(control_runner_, views_, events_, guard_,
@@ -148,7 +152,7 @@ class RunningService final : public MetaService {
         "read_directory", std::bind_front(ReadDirectory, std::ref(hints_), std::ref(pager_)));
     Route<GetMetadataSpaceRequest>("get_metadata_space",
                                    [this](GetMetadataSpaceRequest) { return GetSpace(); });
-    RouteOperation<ListFilesRequest>("list_files", std::bind_front(ListFiles, std::ref(pager_)));
+    Route<ListFilesRequest>("list_files", std::bind_front(&RunningService::HandleListFiles, this));
     RouteOperation<FileIdFloorRequest>(
         "get_file_id_floor",
         std::bind_front(GetFileIdFloor, std::cref(runner_.loop()), std::cref(guard_),
@@ -187,6 +191,7 @@ class RunningService final : public MetaService {
     RouteOperation<UpdateDomainRequest>("update_domain",
                                         std::bind_front(UpdateDomain, std::ref(views_)));
     RouteOperation<ReportSpaceRequest>("report_space", ReportSpace);
+    RouteOperation<ReportFreeSpaceRequest>("report_free_space", ReportFreeSpace);
     RouteOperation<ReportUnreachableRequest>(
         "report_unreachable",
         std::bind_front(ReportUnreachable, std::ref(views_), std::cref(runner_.loop())));
@@ -212,14 +217,15 @@ class RunningService final : public MetaService {
     RouteOperation<ReleaseRetainedFilesRequest>(
         "release_retained_files", std::bind_front(ReleaseRetainedFiles, std::ref(views_)));
     RouteOperation<AllowUnlistedCopiesRequest>("allow_unlisted_copies", AllowUnlistedCopies);
-    Route<ProgressBarrierRequest>("progress_barrier", [this](ProgressBarrierRequest) {
-      return membership_.CreateProgressBarrier();
+    Route<ProgressBarrierRequest>("progress_barrier", [this](ProgressBarrierRequest request) {
+      return membership_.CreateProgressBarrier(request.server);
     });
     Route<GetFileEventsRequest>("get_file_events", [this](GetFileEventsRequest request) {
       return events_.Read(request.server, request.after_revision);
     });
     RouteCall<GetClusterViewRequest>(
-        "get_cluster_view", [this](CallContext&, GetClusterViewRequest) { return CopyView(); });
+        "get_cluster_view",
+        [this](CallContext&, GetClusterViewRequest request) { return CopyView(request); });
     RouteCall<HeartbeatRequest>("heartbeat",
                                 [this](CallContext& context, HeartbeatRequest request) {
                                   return HandleHeartbeat(context.session->id(), request);
@@ -288,6 +294,10 @@ class RunningService final : public MetaService {
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(views_.settings().GetLeaseDuration(),
                                    [this] { return event_compactor_.Compact(); }));
+    tasks_.Spawn(RepeatIfConfirmed(PoolUpdater::kPollInterval,
+                                   [this] { return pools_.RemoveUnusedLinks(); }));
+    tasks_.Spawn(
+        RepeatIfConfirmed(kWeightUpdateInterval, [this] { return UpdatePlacementWeights(); }));
     tasks_.Spawn(RepeatIfConfirmed(RequestExpiry::kStepInterval,
                                    [this] { return request_expiry_.ExpireNextSlice(); }));
   }
@@ -403,6 +413,18 @@ class RunningService final : public MetaService {
     co_return EmptyReply();
   }
 
+  // The calls that wait for the index take no permits, since every server may be among them.
+  Task<Result<FilePage>> HandleListFiles(ListFilesRequest request) {
+    if (!request.includes_paths) return layouts_.ListFiles(request);
+    return RunWithPermit<ListFilesRequest>(
+        runner_.Run<FilePage>(BindRequest(std::bind_front(ListFiles, std::ref(pager_)), request)));
+  }
+
+  Task<Status> UpdatePlacementWeights() {
+    auto update = runner_.Run<EmptyReply>(std::bind_front(UpdateWeights, std::ref(views_)));
+    co_return (co_await update).status();
+  }
+
   Task<Result<MetadataSpace>> GetSpace() const { co_return space_.GetSpace(); }
   Task<Result<EmptyReply>> AddLoadReport(ReportLoadRequest report) {
     SF_CO_RETURN_IF_ERROR(loads_.AddReport(report, runner_.loop().Now()));
@@ -411,9 +433,9 @@ class RunningService final : public MetaService {
 
   Task<Result<LoadRates>> GetLoadRates() { co_return loads_.GetRates(runner_.loop().Now()); }
 
-  Task<Result<ClusterView>> CopyView() {
-    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView(store_));
-    ClusterView copy = *view;
+  Task<Result<ClusterView>> CopyView(GetClusterViewRequest request) {
+    SF_CO_RETURN_IF_ERROR(co_await views_.GetCurrentView(store_));
+    ClusterView copy = views_.MakeUpdate(request.known_revision);
     copy.service_time_ns = runner_.loop().GetUnixTimeNs();
     co_return copy;
   }
@@ -467,6 +489,8 @@ class RunningService final : public MetaService {
   EventCompactor event_compactor_;
   PathHints hints_;
   RangePager pager_;
+  LayoutIndex layouts_{runner_.loop(), store_};
+  PoolUpdater pools_;
   DirectoryTree tree_;
   MigrationManager migrations_{tree_};
   FileAttributes attributes_;

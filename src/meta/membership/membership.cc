@@ -7,6 +7,7 @@
 #include "meta/membership/unfit_servers.h"
 #include "meta/namespace/file_id_floor.h"
 #include "meta/namespace/file_queries.h"
+#include "meta/placement/weights.h"
 #include "meta/restore/awaited_servers.h"
 #include "meta/restore/skipped_files.h"
 #include "protocol/file_list_cursor.h"
@@ -213,7 +214,8 @@ Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connectio
   SF_CO_ASSIGN_OR_RETURN(reply.events,
                          co_await events_.Read(request.server, request.events_after_revision));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await view_task);
-  if (view->revision > request.known_view_revision) reply.view = *view;
+  if (view->revision > request.known_view_revision)
+    reply.view = views_.MakeUpdate(request.known_view_revision);
   co_return reply;
 }
 
@@ -231,15 +233,20 @@ Task<Status> Membership::HandleDisconnect(std::uint64_t connection_id) {
   co_return co_await MarkDown(entry.mapped(), /*is_expired=*/false);
 }
 
-Task<Result<ProgressBarrierReply>> Membership::CreateProgressBarrier() {
+Task<Result<ProgressBarrierReply>> Membership::CreateProgressBarrier(ServerId requester) {
   ProgressBarrierReply reply;
   SF_CO_ASSIGN_OR_RETURN(reply.new_barrier, co_await events_.AppendBarrier());
-  SF_CO_ASSIGN_OR_RETURN(const Revision applied_revision, co_await events_.ReadAppliedRevision());
+  SF_CO_ASSIGN_OR_RETURN(auto view, co_await views_.GetCurrentView());
+  const auto is_peer = [&](ServerId id) { return view->MayShareFile(requester, id); };
+  SF_CO_ASSIGN_OR_RETURN(const Revision applied_revision,
+                         co_await events_.ReadAppliedRevision(is_peer));
   // Read last: a server that has restarted publishes positions beyond what its repair still needs.
-  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
-  if (std::ranges::none_of(view->servers, &ServerInfo::needs_repair)) {
+  SF_CO_ASSIGN_OR_RETURN(view, co_await views_.GetCurrentView());
+  const auto is_repairing_peer = [&](const ServerInfo& server) {
+    return server.needs_repair && is_peer(server.id);
+  };
+  if (std::ranges::none_of(view->servers, is_repairing_peer))
     reply.passed_barrier = applied_revision;
-  }
   co_return reply;
 }
 
@@ -404,6 +411,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   operation.Delete(kPositionPeers.GetKey(request.server));
   operation.Delete(kUnfitServers.GetKey(request.server));
   operation.Delete(kCapacities.GetKey(request.server));
+  operation.Delete(kFreeSpaces.GetKey(request.server));
   operation.Delete(kSingleDomainServers.GetKey(request.server));
   co_return EmptyReply();
 }

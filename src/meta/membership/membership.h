@@ -23,7 +23,7 @@ class Membership {
                                                HeartbeatRequest request);
   // A server whose last heartbeat used this connection has probably died, so it stops being live.
   Task<Status> HandleDisconnect(std::uint64_t connection_id);
-  Task<Result<ProgressBarrierReply>> CreateProgressBarrier();
+  Task<Result<ProgressBarrierReply>> CreateProgressBarrier(ServerId requester);
   // Marks silent servers as not live, and later as expired, and starts the rebuilds that are due.
   Task<Status> CheckLeases();
 

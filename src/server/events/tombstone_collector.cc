@@ -130,14 +130,13 @@ Task<Result<std::vector<FileId>>> TombstoneCollector::RaiseWatermark(FileId wate
                                                                      FileIdRange ids) {
   EventLoop& loop = meta_.loop();
   std::vector<FileId> live_files;
-  for (FileListCursor cursor({ids.begin, server_id_});
-       cursor.has_more() && cursor.request().first_id < ids.end;) {
+  const ListFilesRequest request{
+      .first_id = ids.begin, .server = server_id_, .includes_layouts = false, .end_id = ids.end};
+  for (FileListCursor cursor(request); !ids.empty() && cursor.has_more();) {
     SF_CO_ASSIGN_OR_RETURN(const FilePage page,
                            co_await meta_.Call(cursor.request(), loop.Now() + kMetaCallTimeout));
     const std::size_t start = live_files.size();
-    for (const ListedFile& file : page.files) {
-      if (file.id < ids.end) live_files.push_back(file.id);
-    }
+    for (const ListedFile& file : page.files) live_files.push_back(file.id);
     // Also above `watermark`: after a restore, ExchangeLostEvents checks only files with an entry.
     const auto add_entry = [&](std::size_t index) {
       return AddEntryIfAbsent(live_files[start + index]);
