@@ -389,7 +389,13 @@ TEST_F(LateCopyTest, CachedBytesExpireBeforeAReloadShowsTheCopy) {
   scenario_->fabric().HealAll();
   scenario_->RunFor(200ms);  // The delegate grants no read lease just after it has stored the copy.
   ASSERT_FALSE(CheckNewBytesAppear(30));
-  scenario_->AddServer();  // The acting owner drops its cache.
+  // A restart of one of the file's servers makes the acting owner drop its cache.
+  const ServerId owner = scenario_->GetView().FindServer(GetHome().id())->shard.acting_owner;
+  const std::vector<ServerId>& servers = file_->handle.layout.servers;
+  ServerNode& peer = GetServer(*std::ranges::find_if(
+      servers, [&](ServerId id) { return id != owner && id != GetHome().id(); }));
+  peer.Kill();
+  peer.Start();
   EXPECT_TRUE(CheckNewBytesAppear(200));
 }
 

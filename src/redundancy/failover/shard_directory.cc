@@ -39,17 +39,25 @@ ShardDirectory::ShardDirectory(Network& network, MetaClient& meta, const Redunda
       shard_(options.server_id),
       bucket_size_(view.settings.chunk_size * DivideRoundingUp(options.page_size, 8)),
       max_entry_count_(2 * options.page_size * options.page_size + 8 * kBucketOverhead),
-      lister_(loop_, network, options.cluster_key, view, shard_) {
-  UpdateView(view);
-}
+      lister_(loop_, network, options.cluster_key, view, shard_) {}
 
 void ShardDirectory::UpdateView(const ClusterView& view) {
+  const auto has_restarted = [&](ServerId id) {
+    const ServerInfo* earlier = lister_.view().FindServer(id);
+    const ServerInfo* current = view.FindServer(id);
+    return earlier == nullptr || current == nullptr ? earlier != current
+                                                    : earlier->incarnation != current->incarnation;
+  };
+  const bool has_any_restart = std::ranges::any_of(view.servers, has_restarted, &ServerInfo::id);
+  // A server that is back has copies and groups that the cached listings of its files lack.
+  std::set<FileId> outdated_files;
+  for (const auto& [id, file] : files_) {
+    const std::vector<ServerId>& servers = file->layout.servers;
+    if (servers.empty() ? has_any_restart : std::ranges::any_of(servers, has_restarted))
+      outdated_files.insert(id);
+  }
   lister_.UpdateView(view);
-  std::vector<Incarnation> incarnations(view.servers.size());
-  std::ranges::transform(view.servers, incarnations.begin(), &ServerInfo::incarnation);
-  if (std::exchange(incarnations_, incarnations) == incarnations) return;
-  // A server that is back has copies and groups that the cached listings lack.
-  DropCache();
+  for (const FileId file : outdated_files) EraseBuckets(file);
 }
 
 void ShardDirectory::DropCache() {
@@ -171,6 +179,10 @@ void ShardDirectory::UpdateFile(FileId file, const FileState& update) {
   if (found != files_.end()) found->second->state.Merge(update);
   if (!update.migration.IsSealed()) return;
   // The disks have every write that can still be acknowledged, even if its location is not here.
+  EraseBuckets(file);
+}
+
+void ShardDirectory::EraseBuckets(FileId file) {
   for (auto bucket = buckets_.lower_bound({file, 0});
        bucket != buckets_.end() && bucket->first.first == file;) {
     EraseBucket(bucket++->first);

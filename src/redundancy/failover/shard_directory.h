@@ -80,6 +80,7 @@ class ShardDirectory {
   // The cached buckets that the fragment belongs to. It raises the file's `max_span`.
   std::vector<Bucket*> PrepareBuckets(FileId file, const Fragment& fragment);
   void EraseBucket(BucketKey key);
+  void EraseBuckets(FileId file);
   void EvictBuckets();
 
   EventLoop& loop_;
@@ -89,7 +90,6 @@ class ShardDirectory {
   const std::uint64_t bucket_size_;
   const std::size_t max_entry_count_;
   ShardLister lister_;
-  std::vector<Incarnation> incarnations_;  // Of the servers in the view.
   std::map<FileId, std::shared_ptr<File>> files_;
   std::map<BucketKey, BucketPtr> buckets_;
   std::list<BucketKey> use_order_;                             // Least recently used first.

@@ -114,7 +114,9 @@ Task<Status> ShardRebuild::CheckFreeSpace() {
   std::vector<std::uint64_t> other_sizes;  // Of the other pending rebuilds; 0 if unknown.
   const auto add_server = [&](std::size_t index) -> Task<Status> {
     const ServerInfo& server = view.servers[index];
-    if (server.id == context_.server_id() || server.shard.is_rebuilt) co_return Status();
+    if (server.id == context_.server_id() || server.shard.is_rebuilt ||
+        !view.MayShareFile(context_.server_id(), server.id))
+      co_return Status();
     if (!server.is_live) {
       if (view.ShareFailureDomain(server.id, context_.server_id())) other_sizes.push_back(0);
       co_return Status();
