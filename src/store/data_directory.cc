@@ -11,6 +11,7 @@
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
 #include "store/index/buffered_index.h"
+#include "store/index/caching_index.h"
 #include "store/index/rocksdb_index.h"
 #include "store/io/file_disk.h"
 #include "store/log/superblock.h"
@@ -70,7 +71,7 @@ Result<std::unique_ptr<Index>> OpenIndex(const std::filesystem::path& path, std:
   const auto open = std::bind_front(OpenRocksDbIndex, path, cache_size);
   if (mode == IndexMode::kReadWrite) {
     SF_ASSIGN_OR_RETURN(std::unique_ptr<Index> files, open(mode));
-    return CreateBufferedIndex(std::move(files));
+    return CreateBufferedIndex(CreateCachingIndex(std::move(files), cache_size / 4));
   }
   return OpenOverlayIndex(open, [path] {
     std::error_code error;

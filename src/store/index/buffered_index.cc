@@ -82,6 +82,10 @@ class BufferedSnapshot final : public IndexSnapshot {
     return {};
   }
 
+  Status Prefetch(std::string_view begin, std::string_view end) override {
+    return base_->Prefetch(begin, end);
+  }
+
  private:
   const std::unique_ptr<IndexSnapshot> base_;
   const std::shared_ptr<const RunList> runs_;

@@ -26,6 +26,8 @@ class IndexSnapshot {
   virtual Result<std::optional<std::string>> Get(std::string_view key) = 0;
   // Visits the keys from `begin` up to but excluding `end`, in bytewise order.
   virtual Status Scan(std::string_view begin, std::string_view end, const Visitor& visitor) = 0;
+  // A hint that several scans within this range will follow, possibly on later snapshots.
+  virtual Status Prefetch(std::string_view /*begin*/, std::string_view /*end*/) { return {}; }
 };
 
 // An ordered key-value store without a write-ahead log. Its methods block and are thread-safe.

@@ -9,6 +9,8 @@ namespace {
 // A few milliseconds of work.
 constexpr std::size_t kScanPageKeyCount = 4096;
 constexpr std::size_t kMinPrunedExtentCount = 16384;
+// Of a home's bytes. The other readers of a restart need the neighbouring units at about one time.
+constexpr std::uint64_t kPrefetchWindowSize = 1 * kMiB;
 
 template <typename T, typename Visit>
 Status ScanAll(IndexSnapshot& snapshot, std::string_view begin, std::string_view end, Visit visit) {
@@ -86,6 +88,18 @@ Status ScanRanges(IndexSnapshot& snapshot, FileId file, RecordKind kind, ServerI
   return {};
 }
 
+// Prefetches the fragments that overlap the aligned window of `ranges`, if they are in one.
+Status PrefetchWindow(IndexSnapshot& snapshot, FileId file, ServerId home,
+                      const std::vector<Extent>& ranges, std::uint64_t max_run_size) {
+  if (ranges.empty() || max_run_size == 0) return {};
+  const std::uint64_t offset = ranges.front().offset;
+  const Extent window{offset - offset % kPrefetchWindowSize, kPrefetchWindowSize};
+  if (ranges.back().end() > window.end() || ranges.back().end() - offset == window.size) return {};
+  const Extent range = GetSearchRanges({window}, max_run_size).front();
+  return snapshot.Prefetch(MakeRecordKey(file, RecordKind::kFragment, home, range.offset),
+                           MakeRecordKey(file, RecordKind::kFragment, home, range.end()));
+}
+
 FragmentKey GetKey(const StoredFragment& stored) { return stored.entry.fragment.GetKey(); }
 
 // Visits the fragments that have an alias in `searched`, but not their own key.
@@ -121,6 +135,7 @@ Result<RangeSnapshot> CollectFragments(IndexSnapshot& snapshot, FileId file, Ser
     found.fragments.push_back(std::move(stored));
     on_added(found);
   };
+  SF_RETURN_IF_ERROR(PrefetchWindow(snapshot, file, home, ranges, entry.max_run_size));
   const std::vector<Extent> searched = GetSearchRanges(ranges, entry.max_run_size);
   SF_RETURN_IF_ERROR(ScanRanges<StoredFragment>(
       snapshot, file, RecordKind::kFragment, home, searched,

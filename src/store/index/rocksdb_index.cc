@@ -89,7 +89,6 @@ class RocksDbSnapshot final : public IndexSnapshot {
   ~RocksDbSnapshot() override { database_.ReleaseSnapshot(options_.snapshot); }
 
   Result<std::optional<std::string>> Get(std::string_view key) override {
-    if (last_found_ && last_found_->first == key) return std::optional(last_found_->second);
     SF_RETURN_IF_ERROR(CountStep());
     std::string value;
     const rocksdb::Status status = database_.Get(options_, key, &value);
@@ -98,7 +97,6 @@ class RocksDbSnapshot final : public IndexSnapshot {
     // RocksDB reports a table that is not open as a match without a value.
     if (value.empty() && options_.read_tier == rocksdb::kBlockCacheTier)
       return MakeWouldBlockError();
-    last_found_.emplace(key, value);
     return std::optional(std::move(value));
   }
 
@@ -142,8 +140,6 @@ class RocksDbSnapshot final : public IndexSnapshot {
   const ErrorConverter& errors_;
   rocksdb::ReadOptions options_;
   std::size_t remaining_step_count_;
-  // The queries of one job often start with the entry of the same file.
-  std::optional<std::pair<std::string, std::string>> last_found_;
   // Creating an iterator costs as much as a short scan.
   std::unique_ptr<Cursor> idle_cursor_;
 };

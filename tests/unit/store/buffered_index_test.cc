@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "simulator/simulated_index.h"
+#include "store/index/caching_index.h"
 #include "store/index/rocksdb_index.h"
 #include "unit/store/data_directory_fixture.h"
 
@@ -28,8 +29,11 @@ Entries ListEntries(IndexSnapshot& snapshot, std::string_view begin, std::string
 class BufferedIndexTest : public ::testing::Test {
  protected:
   std::unique_ptr<Index> CreateIndex(std::size_t buffer_size) {
-    return CreateBufferedIndex(
-        std::make_unique<simulator::SimulatedIndex>(files_, options_, random_), buffer_size);
+    return CreateBufferedIndex(CreateCache(/*cache_size=*/16 * kKiB), buffer_size);
+  }
+  std::unique_ptr<Index> CreateCache(std::size_t cache_size) {
+    return CreateCachingIndex(
+        std::make_unique<simulator::SimulatedIndex>(files_, options_, random_), cache_size);
   }
   std::string GenerateKey() { return std::to_string(random_.GenerateBelow(200)); }
   IndexBatch GenerateBatch(int step) {
@@ -63,12 +67,15 @@ TEST_F(BufferedIndexTest, MatchesAnOrdinaryIndexAndPassesOnOnlyWholeBatches) {
     if (is_flushed || files_.entries != previous_files) {
       ASSERT_EQ(files_.entries, expected_contents.entries);
     }
-    const std::string begin = GenerateKey();
-    const std::string end = GenerateKey();
-    const std::size_t limit = random_.GenerateSkewed(1, 200);
-    ASSERT_EQ(*index->TakeSnapshot()->Get(begin), *expected.TakeSnapshot()->Get(begin));
-    ASSERT_EQ(ListEntries(*index->TakeSnapshot(), begin, end, limit),
-              ListEntries(*expected.TakeSnapshot(), begin, end, limit));
+    ASSERT_OK(index->TakeSnapshot()->Prefetch(GenerateKey(), GenerateKey()));
+    for (int query_index = 0; query_index < 4; ++query_index) {
+      const std::string begin = GenerateKey();
+      const std::string end = random_.Draw(0.5) ? GenerateKey() : begin + "5";
+      const std::size_t limit = random_.GenerateSkewed(1, 200);
+      ASSERT_EQ(*index->TakeSnapshot()->Get(begin), *expected.TakeSnapshot()->Get(begin));
+      ASSERT_EQ(ListEntries(*index->TakeSnapshot(), begin, end, limit),
+                ListEntries(*expected.TakeSnapshot(), begin, end, limit));
+    }
   }
 }
 
@@ -80,6 +87,37 @@ TEST_F(BufferedIndexTest, PassesOnNewKeysAtItsSizeButNoRewrittenKey) {
     ASSERT_OK(index->Write({{std::to_string(step), std::string(100, 'x')}}));
     ASSERT_GT(std::ssize(files_.entries), step - 41);
   }
+}
+
+// Only queries that reach the base notice that its entries were removed.
+TEST_F(BufferedIndexTest, CacheAnswersPrefetchedRangesAndFoundKeysUntilTheNextWrite) {
+  const std::unique_ptr<Index> index = CreateCache(kMiB);
+  ASSERT_OK(index->Write({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"x", "4"}}));
+  ASSERT_OK(index->TakeSnapshot()->Prefetch("a", "d"));
+  ASSERT_EQ(*index->TakeSnapshot()->Get("x"), "4");
+  files_.entries.clear();
+  EXPECT_EQ(ListEntries(*index->TakeSnapshot(), "b", "c"), (Entries{{"b", "2"}}));
+  EXPECT_EQ(*index->TakeSnapshot()->Get("x"), "4");
+  EXPECT_EQ(ListEntries(*index->TakeSnapshot(), "b", "e"), Entries());
+  ASSERT_OK(index->Write({{"z", "5"}}));
+  EXPECT_EQ(ListEntries(*index->TakeSnapshot(), "b", "c"), Entries());
+  EXPECT_EQ(*index->TakeSnapshot()->Get("x"), std::nullopt);
+}
+
+TEST_F(BufferedIndexTest, CacheStaysWithinItsSize) {
+  constexpr int kKeyCount = 1000;
+  const std::unique_ptr<Index> index = CreateCache(16 * kKiB);
+  IndexBatch batch;
+  for (int key = 0; key < kKeyCount; ++key) batch[std::to_string(key)] = std::string(kKiB, 'x');
+  ASSERT_OK(index->Write(batch));
+  const auto count_found_keys = [&] {
+    return std::ranges::count_if(batch, [&](const auto& entry) {
+      return index->TakeSnapshot()->Get(entry.first)->has_value();
+    });
+  };
+  ASSERT_EQ(count_found_keys(), kKeyCount);
+  files_.entries.clear();
+  EXPECT_THAT(count_found_keys(), testing::AllOf(testing::Gt(0), testing::Lt(16)));
 }
 
 using BufferedRocksDbTest = DataDirectoryTest;
@@ -141,14 +179,20 @@ TEST_F(BufferedRocksDbTest, NonBlockingSnapshotRefusesALongScanOfMemory) {
 
 // Batch `step` adds key `step` and stores the number of such keys.
 TEST_F(BufferedRocksDbTest, SnapshotsHaveWholeBatchesDuringWritesAndFlushes) {
-  const std::unique_ptr<Index> index = CreateBufferedIndex(
-      test::GetValue(OpenRocksDbIndex(parent_.GetPath("index"), kMiB, IndexMode::kReadWrite)),
-      kKiB);
+  std::unique_ptr<Index> files =
+      test::GetValue(OpenRocksDbIndex(parent_.GetPath("index"), kMiB, IndexMode::kReadWrite));
+  const std::unique_ptr<Index> index =
+      CreateBufferedIndex(CreateCachingIndex(std::move(files), kMiB), kKiB);
   std::atomic<bool> is_writing = true;
   const std::jthread reader([&] {
     while (is_writing) {
       const std::unique_ptr<IndexSnapshot> snapshot = index->TakeSnapshot();
-      const std::size_t key_count = ListEntries(*snapshot, "0", ":").size();
+      std::size_t key_count = 0;
+      for (int prefix = 0; prefix < 100; ++prefix) {
+        const std::string begin = fmt::format("{:02}", prefix);
+        EXPECT_OK(snapshot->Prefetch(begin, begin + ":"));
+        key_count += ListEntries(*snapshot, begin, begin + ":").size();
+      }
       EXPECT_EQ(snapshot->Get("count")->value_or("0"), std::to_string(key_count));
     }
   });
@@ -156,7 +200,7 @@ TEST_F(BufferedRocksDbTest, SnapshotsHaveWholeBatchesDuringWritesAndFlushes) {
     while (is_writing) EXPECT_OK(index->Flush());
   });
   for (int step = 1; step <= 5000; ++step) {
-    EXPECT_OK(index->Write({{std::to_string(step), ""}, {"count", std::to_string(step)}}));
+    EXPECT_OK(index->Write({{fmt::format("{:04}", step), ""}, {"count", std::to_string(step)}}));
   }
   is_writing = false;
 }
