@@ -62,6 +62,8 @@ class ServerCommand : public Command {
                      "duration, they wait for the lease (default: 3/10 of it, at least 3s)",
                      kMinFailoverTimeout)
         .default_text.clear();
+    options.AddInteger("rebuild-percent", server_options_.rebuild_percent,
+                       "Share of the disk's bytes that a rebuild gets beside a job", 0, 100);
     monitoring_.Define(options);
     options.AddSize("pool-size", server_options_.flows.write_pool_size, "Memory for write buffers");
     options.AddSize("cache-size", store_options_.read_cache_size,

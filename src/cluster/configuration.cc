@@ -92,6 +92,9 @@ void ProcessSettings::DefineOptions(OptionSet& options) {
   AddSetting(options, server, "rebuild-reserve", "auto|on|off",
              "Whether servers keep space for a rebuild; see \"server --help\"",
              MakeChoiceParser({"auto", "on", "off"}), std::identity());
+  AddSetting(options, server, "rebuild-percent", "N",
+             "Share of each disk for a rebuild beside a job; see \"server --help\"", ParseUnsigned,
+             [](std::uint64_t value) { return std::to_string(value); });
   add_size(server, "pool-size", "Each server's write buffers; see \"server --help\"");
   add_size(server, "cache-size", "Each server's read cache; see \"server --help\"");
   AddSetting(options, server, "ring-depth", "N", "Buffers for each flow; see \"server --help\"",
@@ -111,6 +114,8 @@ Status ProcessSettings::ValidateServerValues(const std::string& chunk_size,
       return MakeError(EINVAL, "failover_timeout={} is below {}", text,
                        FormatExactDuration(kMinFailoverTimeout));
     }
+    if (key == "rebuild_percent" && *ParseUnsigned(text) > 100)
+      return MakeError(EINVAL, "rebuild_percent={} exceeds 100", text);
     if (key == "capacity") store.capacity = *ParseSize(text);
     if (key == "pool_size") flows.write_pool_size = *ParseSize(text);
     if (key == "cache_size") flows.read_pool_size = *ParseSize(text) / 2;

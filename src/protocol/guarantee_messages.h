@@ -21,6 +21,7 @@ struct ServerIncarnation {
   Incarnation incarnation = 0;
   SF_FIELDS(server, incarnation)
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the generated comparison with 0.
   auto operator<=>(const ServerIncarnation&) const = default;
 };
 

@@ -85,9 +85,12 @@ struct RelocateRequest {
   SF_FIELDS(file, orders)
 };
 
+// What the clients of a delegate leave to a rebuild.
+enum class ClientLoad : std::uint8_t { kNone, kAllowsMoreCopies, kNeedsFewerCopies };
+
 struct StoreCopyReply {
-  bool has_clients = false;  // The delegate is serving requests, so a rebuild should slow down.
-  SF_FIELDS(has_clients)
+  ClientLoad load = ClientLoad::kNone;
+  SF_FIELDS(load)
 };
 
 // Makes the server a delegate: it fetches the fragment from its home, which reconstructs it, and

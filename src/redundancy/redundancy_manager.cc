@@ -213,13 +213,9 @@ void RedundancyManager::NoteForegroundRequest() {
   components_->context.throttle.NoteForegroundRequest();
 }
 
-void RedundancyManager::BeginForegroundAppend() {
-  components_->context.throttle.BeginForegroundAppend();
-}
+void RedundancyManager::BeginForegroundIo() { components_->context.throttle.BeginForegroundIo(); }
 
-void RedundancyManager::EndForegroundAppend() {
-  components_->context.throttle.EndForegroundAppend();
-}
+void RedundancyManager::EndForegroundIo() { components_->context.throttle.EndForegroundIo(); }
 
 RedundancyStatistics RedundancyManager::GetStatistics() const {
   RedundancyStatistics statistics = components_->context.statistics;

@@ -28,6 +28,7 @@ struct RedundancyOptions {
   // The most fragments per home that one step of a scan holds in memory.
   std::size_t page_size = 512;
   ReservePolicy reserve_policy = ReservePolicy::kAuto;
+  std::uint32_t rebuild_percent = 0;  // See ServerOptions.
 };
 
 // What an answer needs to be current. A read of bytes below a known size needs no size marks.
@@ -127,9 +128,9 @@ class RedundancyManager {
   void NoteTruncate(FileId file);
   // Call for each client read or write flow. Background work yields to them.
   void NoteForegroundRequest();
-  // Call when a client's chunk is appended, and when it has committed or failed.
-  void BeginForegroundAppend();
-  void EndForegroundAppend();
+  // Call when an append or a read for a client starts, and when it ends.
+  void BeginForegroundIo();
+  void EndForegroundIo();
 
   RedundancyStatistics GetStatistics() const;
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/async.h"
+#include "store/io/load_monitor.h"
 
 namespace stripeflow {
 
@@ -17,10 +18,15 @@ class Throttle {
 
   void NoteForegroundRequest() { last_request_time_ = loop_.Now(); }
   // On a slow disk, a client's record can wait for longer than kIdleTime.
-  void BeginForegroundAppend() { ++pending_append_count_; }
-  void EndForegroundAppend() { --pending_append_count_; }
+  void BeginForegroundIo() { foreground_timer_.Begin(loop_.Now()); }
+  void EndForegroundIo() { foreground_timer_.End(loop_.Now()); }
+  // The total time in which a client has waited for the disk.
+  Duration GetForegroundTime() const { return foreground_timer_.GetTotal(loop_.Now()); }
+  // The total size of the reads and writes for other servers' repairs.
+  void AddRepairBytes(std::uint64_t size) { repair_bytes_ += size; }
+  std::uint64_t repair_bytes() const { return repair_bytes_; }
   bool IsIdleFor(Duration duration) const {
-    return pending_append_count_ == 0 &&
+    return foreground_timer_.count() == 0 &&
            (!last_request_time_ || loop_.Now() - *last_request_time_ >= duration);
   }
   bool IsForegroundActive() const { return !IsIdleFor(kIdleTime); }
@@ -71,7 +77,8 @@ class Throttle {
   std::optional<TimePoint> last_request_time_;
   std::optional<TimePoint> last_active_reply_time_;
   bool are_delegates_active_ = true;  // As of the latest reply.
-  std::size_t pending_append_count_ = 0;
+  BusyTimer foreground_timer_;
+  std::uint64_t repair_bytes_ = 0;
   double backlog_share_ = kMinShare;
 };
 

@@ -27,7 +27,8 @@ RedundancyOptions MakeRedundancyOptions(const ServerOptions& options,
           .repair_order = registration.repair,
           .is_acting = options.IsActing(),
           .page_size = options.scan_page_size,
-          .reserve_policy = options.reserve_policy};
+          .reserve_policy = options.reserve_policy,
+          .rebuild_percent = options.rebuild_percent};
 }
 
 // Connections that the client ended are routine.

@@ -79,6 +79,10 @@ struct ServerOptions {
   Duration stall_timeout = 20s;
   FlowOptions flows;
   ReservePolicy reserve_policy = ReservePolicy::kAuto;
+  // The share of the disk's bytes that rebuilds get beside a job. Where reads and writes have
+  // separate limits, 40 makes them five times as fast and costs a checkpoint little. Where they
+  // share one, the job loses the whole share. See journal/rebuild-floor.md.
+  std::uint32_t rebuild_percent = 7;
   // The most fragments per home in one step of a catch-up, rebuild or reconciliation.
   std::size_t scan_page_size = 512;
 };

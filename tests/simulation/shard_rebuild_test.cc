@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 
 // The cost of a rebuild onto the survivors. Times are virtual.
@@ -116,8 +114,6 @@ TEST_F(ShardRebuildTest, RebuildAtTheIdleRateYieldsToAWriteThatStartsLater) {
   EXPECT_GT(WriteCheckpoint("/after") / 1ms, 0.7 * (rebuild_duration / 1ms));
 }
 
-// A known issue: beside clients, the rebuild keeps only a few copies in flight, although the disks
-// are almost idle.
 TEST_F(ShardRebuildTest, LightLoadAtMostHalvesTheRateOfARebuild) {
   WriteFiles(kRowSize, 3 * kWriteCountPerFile);
   const std::uint64_t lost_bytes = scenario_.servers()[0]->GetStatus().space.used_bytes;
@@ -137,7 +133,7 @@ TEST_F(ShardRebuildTest, LightLoadAtMostHalvesTheRateOfARebuild) {
   });
   ASSERT_TRUE(GetShard().is_rebuilt);
   const double rebuild_seconds = ToSeconds(duration - kHeartbeatInterval);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rebuild_seconds, 2 * idle_seconds), "rebuild_seconds");
+  EXPECT_LT(rebuild_seconds, 2 * idle_seconds);
 }
 
 }  // namespace

@@ -8,12 +8,9 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kConcurrentFragmentCount = 256;
-// While clients are active, one fragment is copied at a time for this many servers. Each copy reads
-// up to 32 disks and takes longer as they get busier, so the rate falls as the load rises.
-constexpr std::size_t kServerCountPerThrottledCopy = 6;
-constexpr std::size_t kMinCopyCount = 2;
-// More run if the queued ones would otherwise take longer than this, and their calls time out.
+constexpr std::size_t kConcurrentFragmentCount = CopyWindow::kMaxSize;
+// More copies run than the window allows if the queued ones would otherwise take longer than this,
+// and their calls time out.
 constexpr Duration kMaxQueueTime = kDataCallTimeout / 4;
 
 // For each of `keys`, the servers that the other parts of its groups use.
@@ -142,16 +139,15 @@ Task<Status> RelocationService::StoreCopy(FileId file, const Fragment& fragment,
   SF_CO_ASSIGN_OR_RETURN(const StoreCopyReply reply,
                          co_await context_.peers.Call(delegate, request, kDataCallTimeout));
   copy_duration_ += (context_.loop.Now() - start_time - copy_duration_) / 8;
-  context_.throttle.NoteDelegateReply(reply.has_clients);
+  context_.throttle.NoteDelegateReply(reply.load != ClientLoad::kNone);
+  window_.NoteReply(reply.load, order_count_);
   co_return Status();
 }
 
 std::size_t RelocationService::GetCopyLimit() const {
   if (!context_.throttle.IsClusterActive()) return kConcurrentFragmentCount;
-  const std::size_t count =
-      std::max<std::size_t>(context_.peers.GetServerCount() / kServerCountPerThrottledCopy,
-                            order_count_ * copy_duration_ / kMaxQueueTime);
-  return std::clamp(count, kMinCopyCount, kConcurrentFragmentCount);
+  return std::clamp<std::size_t>(order_count_ * copy_duration_ / kMaxQueueTime, window_.GetSize(),
+                                 kConcurrentFragmentCount);
 }
 
 }  // namespace stripeflow

@@ -2,6 +2,7 @@
 
 #include "protocol/shard_messages.h"
 #include "redundancy/context.h"
+#include "redundancy/failover/copy_pacing.h"
 #include "redundancy/reconciler/window_plan.h"
 #include "redundancy/weighted_semaphore.h"
 
@@ -33,6 +34,7 @@ class RelocationService {
 
   RedundancyContext& context_;
   Semaphore verification_permits_;
+  CopyWindow window_{context_.peers};
   WeightedSemaphore copy_permits_;
   std::size_t order_count_ = 0;  // Of the unfinished calls.
   Duration copy_duration_{};     // A moving average.

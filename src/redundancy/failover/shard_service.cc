@@ -187,7 +187,8 @@ Task<Result<StoreCopyReply>> ShardService::HandleStoreCopy(StoreCopyRequest requ
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, bytes));
   on_copy_(request.file, fragment.GetKey());
   reserve_.NoteCopy(fragment);
-  co_return StoreCopyReply{context_.throttle.IsForegroundActive()};
+  context_.throttle.AddRepairBytes(bytes.view.size());
+  co_return StoreCopyReply{disk_share_.MeasureLoad()};
 }
 
 Task<Result<EmptyReply>> ShardService::HandleMergeState(MergeStateRequest request) {

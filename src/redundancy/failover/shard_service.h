@@ -2,6 +2,7 @@
 
 #include "protocol/shard_messages.h"
 #include "redundancy/context.h"
+#include "redundancy/failover/copy_pacing.h"
 #include "redundancy/space/reserve_keeper.h"
 
 namespace stripeflow {
@@ -26,6 +27,7 @@ class ShardService {
   Task<Result<ReachabilityReply>> HandleReachability(ReachabilityRequest request);
 
   RedundancyContext& context_;
+  DiskShareMeter disk_share_{context_};
   ReserveKeeper& reserve_;
   Function<void(FileId, const FragmentKey&)> on_copy_;
   // The first listing after a fence waits for the appends that were accepted before it.

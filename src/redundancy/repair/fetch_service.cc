@@ -84,6 +84,8 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
     }
   }
   SF_CO_RETURN_IF_ERROR(data);
+  if (request.is_background && !request.allows_recovery)
+    context_.throttle.AddRepairBytes(data->view.size());
   SetReplyPayload(call, std::move(*data), std::move(permit));
   co_return EmptyReply{};
 }
@@ -162,6 +164,7 @@ Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGrou
   SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
                          co_await ReadParityData(context_.store, file, group.id, disk_priority));
   SF_CO_RETURN_IF_ERROR(CheckUsableParity(group, parity.view));
+  if (priority == IoPriority::kBackground) context_.throttle.AddRepairBytes(parity.view.size());
   ByteVector data(parity.view.begin(), parity.view.end());
   parity = {};  // Unpins the cache before waiting for other servers.
   const auto fetch_other_row = [&](GroupId id) {

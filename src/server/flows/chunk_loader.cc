@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "base/crc32c.h"
+#include "base/scope_exit.h"
 #include "redundancy/reconciler/live_fragments.h"
 #include "redundancy/task_helpers.h"
 #include "server/flows/read_plan.h"
@@ -160,6 +161,8 @@ class WindowAssembler {
 
   Task<Result<SharedBytes>> ReadFragment(const StoredFragment& stored) {
     if (stored.entry.state == FragmentState::kStored) {
+      context_.redundancy.BeginForegroundIo();
+      const ScopeExit end_read([this] { context_.redundancy.EndForegroundIo(); });
       Result<SharedBytes> data =
           co_await context_.store.ReadData(stored.address, IoPriority::kForeground);
       if (data.status().code() != EIO) co_return data;

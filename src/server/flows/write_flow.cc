@@ -180,7 +180,7 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
   may_run_out_of_space_ |= has_mark() && !context.store.HasFreeSpace(data.size());
   ++pending_append_count_;
   chunk->append_time = resources_.scheduler.backlog().StartTransfer();
-  context.redundancy.BeginForegroundAppend();
+  context.redundancy.BeginForegroundIo();
   auto on_commit = [chunk](Result<Commit> commit) {
     if (WriteFlow* flow = chunk->GetFlow()) flow->OnChunkCommit(*chunk, commit);
   };
@@ -192,7 +192,7 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
 void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) {
   const ServerContext& context = resources_.context;
   resources_.scheduler.backlog().FinishTransfer(chunk.append_time);
-  context.redundancy.EndForegroundAppend();
+  context.redundancy.EndForegroundIo();
   if (chunk.key) context.changes.EndChange(file_);
   if (commit.ok()) resources_.scheduler.RecordTransfer(*this, chunk.data().size());
   if (commit.ok() && chunk.key) {

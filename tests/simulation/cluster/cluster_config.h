@@ -34,6 +34,7 @@ struct ClusterConfig {
   Duration version_lifetime = 30s;
   bool has_failover = true;
   Duration rebuild_delay = 10min;
+  std::uint32_t rebuild_percent = ServerOptions().rebuild_percent;
   ReservePolicy reserve_policy = ReservePolicy::kOff;  // As in a small cluster on one host.
   Duration stall_timeout = 5s;
   std::size_t scan_page_size = 16;

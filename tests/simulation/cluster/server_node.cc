@@ -22,6 +22,7 @@ ServerNode::ServerNode(Environment& environment, std::string host, ServerId id)
   options_.failover_timeout = environment.config.failover_timeout;
   options_.scan_page_size = environment.config.scan_page_size;
   options_.reserve_policy = environment.config.reserve_policy;
+  options_.rebuild_percent = environment.config.rebuild_percent;
   options_.flows = environment.config.flows;
   store_options_.chunk_size = environment.config.chunk_size;
   store_options_.records_commits_in_superblock =
