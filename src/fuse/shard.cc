@@ -35,6 +35,9 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
       job_executor_(*loop_, "sf-fuse-job", kMaxExecutorThreadCount),
       files_(link_, {*loop_, executor_, mount.connection()}, options.write_behind_size),
       space_monitor_(link_, *network_, {.secret = options.cluster_key}) {
+  // All shards use one service, since a change through a second would revoke its cache lease.
+  static const std::uint64_t service_seed = loop_->GenerateRandom();
+  link_.meta().SelectService(service_seed);
   loop_->SetSpinner([this](const Function<bool()>& poll) { link_.helpers().SpinIfActive(poll); });
 }
 

@@ -30,6 +30,8 @@ class MetaClient {
   EventLoop& loop() const { return loop_; }
   // Each fetch of the view adds a sample.
   ClusterClock& clock() { return clock_; }
+  // Clients with the same `seed` and addresses call the same service, until it fails.
+  void SelectService(std::uint64_t seed) { failover_.Prefer(seed % channels_.size()); }
 
   // Sends any request of protocol/meta_messages.h. A mutation gets a new `request_id`, under which
   // it is applied at most once.
