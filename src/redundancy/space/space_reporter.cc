@@ -39,6 +39,10 @@ SpaceReporter::SpaceReporter(RedundancyContext& context) : context_(context) {
 }
 
 Task<> SpaceReporter::Run() {
+  // Each change of the view outdates the reservations of the creates in progress, so a new server
+  // reports its capacity together with its registration.
+  if (const ServerInfo* self = context_.peers.view().FindServer(context_.server_id()))
+    co_await ReportChanges(*self, self->is_short_of_space);
   int short_count = 0;
   for (std::uint64_t previous_bytes = 0;;) {
     co_await SleepFor(context_.loop, kHeartbeatInterval);
@@ -56,17 +60,22 @@ Task<> SpaceReporter::Run() {
         space.available_bytes > previous_bytes + kMinFreedFraction * space.capacity_bytes;
     previous_bytes = space.available_bytes;
     short_count = is_short && !is_freeing ? short_count + 1 : 0;
-    const ReportSpaceRequest request{
-        self->id, is_short && (self->is_short_of_space || short_count >= kMinShortSampleCount),
-        statistics.capacity_bytes + statistics.withheld_bytes};
-    // Only the rebuild reserve uses the capacities.
-    const bool has_new_capacity = statistics.withheld_bytes != 0 &&
-                                  std::abs(1.0 * request.capacity_bytes - self->capacity_bytes) >
-                                      kMinCapacityChange * self->capacity_bytes;
-    if (request.is_short_of_space == self->is_short_of_space && !has_new_capacity) continue;
-    // After a failure, the next round tries again.
-    std::ignore = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
+    co_await ReportChanges(
+        *self, is_short && (self->is_short_of_space || short_count >= kMinShortSampleCount));
   }
+}
+
+Task<> SpaceReporter::ReportChanges(const ServerInfo& self, bool is_short_of_space) {
+  const StoreStatistics statistics = context_.store.GetStatistics();
+  const ReportSpaceRequest request{self.id, is_short_of_space,
+                                   statistics.capacity_bytes + statistics.withheld_bytes};
+  // Only the rebuild reserve uses the capacities.
+  const bool has_new_capacity = statistics.withheld_bytes != 0 &&
+                                std::abs(1.0 * request.capacity_bytes - self.capacity_bytes) >
+                                    kMinCapacityChange * self.capacity_bytes;
+  if (request.is_short_of_space == self.is_short_of_space && !has_new_capacity) co_return;
+  // After a failure, the next round tries again.
+  std::ignore = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
 }
 
 Task<std::uint64_t> SpaceReporter::FetchMeanAvailableBytes(std::uint64_t own_available_bytes) {

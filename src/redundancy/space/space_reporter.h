@@ -17,6 +17,8 @@ class SpaceReporter {
 
  private:
   Task<> Run();
+  // Sends a report if the view lacks the shortage or the capacity.
+  Task<> ReportChanges(const ServerInfo& self, bool is_short_of_space);
   // Over a sample of the live servers, and this one.
   Task<std::uint64_t> FetchMeanAvailableBytes(std::uint64_t own_available_bytes);
 
