@@ -9,7 +9,8 @@ constexpr std::size_t kMaxValueCount = 4096;
 
 bool IsRemembered(const std::string& key) {
   return key.starts_with(kFiles.prefix) || key.starts_with(kEntries.prefix) ||
-         key.starts_with(kSessions.prefix) || key == kMembershipKey;
+         key.starts_with(kOrphans.prefix) || key.starts_with(kSessions.prefix) ||
+         key == kMembershipKey;
 }
 
 }  // namespace

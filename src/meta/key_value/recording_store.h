@@ -8,8 +8,8 @@
 
 namespace stripeflow::meta {
 
-// Remembers the file records, directory entries, sessions and membership marker that were last read
-// or written. A mutation that follows a lookup can then skip its own read.
+// Remembers the file records, directory entries, orphans, sessions and membership marker that were
+// last read or written. A mutation that follows a lookup can then skip its own read.
 class RecordingStore final : public KeyValueStore {
  public:
   explicit RecordingStore(KeyValueStore& store) : store_(store) {}

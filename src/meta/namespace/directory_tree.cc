@@ -379,9 +379,14 @@ Task<Status> DirectoryTree::ReplaceFile(Operation& operation, FileInfo& original
 Task<Result<EmptyReply>> DirectoryTree::ReleaseOrphan(Operation& operation,
                                                       const ReleaseOrphanRequest& request) {
   const std::string key = kOrphans.GetKey(request.session, request.file);
-  std::vector<KeyRange> keys = {{key}, {kFiles.GetKey(request.file)}};
-  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  const bool is_speculative = records_.Speculate(operation, {key, kFiles.GetKey(request.file)});
+  if (!is_speculative) {
+    std::vector<KeyRange> keys = {{key}, {kFiles.GetKey(request.file)}};
+    SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  }
   SF_CO_ASSIGN_OR_RETURN(const auto orphan, co_await operation.Read<Marker>(key));
+  // No commit would verify that outcome.
+  if (!orphan.exists() && is_speculative) co_return MakeConflictError();
   if (!orphan.exists()) co_return EmptyReply();
   SF_CO_ASSIGN_OR_RETURN(const auto file,
                          co_await operation.Read<FileInfo>(kFiles.GetKey(request.file)));

@@ -223,6 +223,24 @@ TEST_F(SessionTest, OrphanLivesUntilItIsReleased) {
   EXPECT_EQ(ReadEvents(0).size(), 1);
 }
 
+TEST_F(SessionTest, AReleaseAfterItsRemovalTakesOneRoundTripAndDeletesOnlyOnce) {
+  StartServers(2);
+  const SessionId session = *RunTask(holder_.Open(GetDeadline()));
+  const ReleaseOrphanRequest release{session, CreateOrphan(session)};
+  const Duration usual_delay = std::exchange(faults_.request_delay, 100ms);
+  const TimePoint start_time = simulator_.Now();
+  EXPECT_EQ(GetCode(release), 0);
+  EXPECT_LT(simulator_.Now() - start_time, 2 * faults_.request_delay);
+  faults_.request_delay = usual_delay;
+
+  const ReleaseOrphanRequest repeated{session, CreateOrphan(session)};
+  for (std::size_t index = 0; index < 4; ++index) {
+    const auto host = StartClient(fmt::format("host-{}", index), index % 2);
+    EXPECT_TRUE(RunTask(host->meta.Call(repeated, GetDeadline())).ok());
+  }
+  EXPECT_EQ(ReadEvents(0).size(), 2);
+}
+
 TEST_F(SessionTest, ExpiredSessionLeavesNothingBehindOnceItIsClosed) {
   StartServers(2);
   const SessionId session = *RunTask(holder_.SetLock(kFile, kExclusive, GetDeadline()));
