@@ -8,6 +8,7 @@
 #include "fuse/connection/request.h"
 #include "fuse/inodes/file_table.h"
 #include "fuse/names/prepared_opens.h"
+#include "fuse/names/release_scheduler.h"
 #include "fuse/pages/change_monitor.h"
 #include "fuse/space_monitor.h"
 #include "net/epoll_loop.h"
@@ -65,8 +66,9 @@ class Shard {
   FileTable& files() { return files_; }
   ChangeMonitor& change_monitor() { return change_monitor_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }
-  // Empty, except in the namespace shard.
+  // These two are empty, except in the namespace shard.
   PreparedOpens& prepared_opens() { return prepared_opens_; }
+  ReleaseScheduler& releases() { return releases_; }
 
  private:
   using BoundOperation = Function<Task<Status>(Request&)>;
@@ -90,6 +92,7 @@ class Shard {
   ChangeMonitor change_monitor_{link_, files_};
   SpaceMonitor space_monitor_;
   PreparedOpens prepared_opens_{*loop_};
+  ReleaseScheduler releases_{*loop_};
   bool is_stopping_ = false;
   TaskScope periodic_tasks_;
   TaskScope detached_tasks_;

@@ -215,5 +215,49 @@ TEST_F(ConcurrentCreateTest, AWalkThatEndsWithoutItsLookupLeavesNoAnswerForTheNe
   EXPECT_EQ(GetErrno(::faccessat(inner.get(), "directory", F_OK, 0)), 0);
 }
 
+// The first walk passes the directory and leaves the mount. The second has the same arguments.
+TEST_F(ConcurrentCreateTest, AnOpenNeverGetsAFileThatLostItsNameBeforeTheCall) {
+  namespace fs = std::filesystem;
+  const fs::path outside_path = cluster().GetScratchPath("outside");
+  const fs::path link_path = cluster().GetScratchPath("link");
+  const std::string path = link_path / "directory/file";
+  fs::create_directories(outside_path / "directory");
+  const auto open_through = [&](const fs::path& target) {
+    fs::remove(link_path);
+    fs::create_symlink(target, link_path);
+    std::jthread([&] { GetAttributes(GetRelayedPath("")); }).join();
+    return FileDescriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  };
+  WriteWholeFile(GetOtherPath("file"), "old");
+  ASSERT_TRUE(open_through(GetRelayedPath("") / outside_path.lexically_relative(GetRelayedPath("")))
+                  .is_valid());
+  fs::rename(GetOtherPath("file"), GetOtherPath("renamed"));
+  WriteWholeFile(GetOtherPath("file"), "replacement");
+  WriteAt(open_through(relayed_->mount.GetPath("")), 0, "new");
+  EXPECT_EQ(ReadWholeFile(GetOtherPath("file")), "new");
+  EXPECT_EQ(ReadWholeFile(GetOtherPath("renamed")), "old");
+}
+
+TEST_F(ConcurrentCreateTest, ConcurrentOpensTruncateExistingFilesAndShareANewOne) {
+  for (std::size_t index = 0; index < kThreadCount; ++index)
+    WriteWholeFile(GetOtherPath(std::to_string(index)), "the previous checkpoint");
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (std::size_t index = 0; index < kThreadCount; ++index) {
+    threads.emplace_back([&, index] {
+      WriteAt(OpenFile(GetRelayedPath("shared"), O_WRONLY | O_CREAT), index, "x");
+      const std::string name = std::to_string(index);
+      for (const int flags : {O_WRONLY, O_RDWR, O_WRONLY | O_APPEND}) {
+        const FileDescriptor file = OpenFile(GetRelayedPath(name), flags | O_CREAT | O_TRUNC);
+        EXPECT_EQ(::write(file.get(), name.data(), name.size()), name.size());
+        EXPECT_EQ(ReadWholeFile(GetOtherPath(name)), name);
+        WriteWholeFile(GetOtherPath(name), "a longer checkpoint of another host");
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(ReadWholeFile(GetOtherPath("shared")), std::string(kThreadCount, 'x'));
+}
+
 }  // namespace
 }  // namespace stripeflow::test

@@ -33,6 +33,7 @@ struct Orphan {
 struct LookupResult {
   FileInfo info;
   bool is_new_file = false;
+  bool precedes_truncate = false;  // The call is an open with O_TRUNC.
   pid_t thread_id = 0;
   std::size_t open_count = 0;
   TimePoint expiry;

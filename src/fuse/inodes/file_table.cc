@@ -46,14 +46,14 @@ Task<Result<std::shared_ptr<FileNode>>> FileTable::Load(FileId id) {
   co_return UpdateNode(info);
 }
 
-Handle& FileTable::OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSettings job) {
+Handle& FileTable::OpenHandle(std::uint64_t id, std::shared_ptr<FileNode> node, int flags,
+                              JobSettings job) {
   node->last_lookup.reset();
   if (node->open_count++ == 0) {
     node->RecordFirstOpen();
     open_nodes_.emplace(node->id, node);
   }
   const std::uint64_t failure_count = node->write_behind.failure_count();
-  const std::uint64_t id = ++last_handle_id_;
   Handle& handle = handles_[id] = {id, std::move(node), flags, std::move(job), failure_count};
   if (handle.can_read() && handle.can_write()) ++handle.node->read_write_count;
   if (handle.can_write()) RevokeWindows(handle.node->id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <unordered_map>
 
@@ -24,7 +25,9 @@ class FileTable {
   const NodeMap& open_nodes() const { return open_nodes_; }
 
   const auto& handles() const { return handles_; }
-  Handle& OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSettings job);
+  // Thread-safe.
+  std::uint64_t AllocateHandleId() { return ++last_handle_id_; }
+  Handle& OpenHandle(std::uint64_t id, std::shared_ptr<FileNode> node, int flags, JobSettings job);
   // `handle_id` must be open.
   Handle& GetHandle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void CloseHandle(std::uint64_t handle_id);
@@ -46,7 +49,7 @@ class FileTable {
   NodeMap open_nodes_;
   std::unordered_map<FileId, std::vector<std::weak_ptr<SharedBuffer>>> windows_;
   std::size_t eviction_threshold_ = kMaxCachedCount;
-  std::uint64_t last_handle_id_ = 0;
+  std::atomic<std::uint64_t> last_handle_id_ = 0;
   std::unordered_map<std::uint64_t, Handle> handles_;
 };
 

@@ -55,19 +55,21 @@ bool KernelSize::NeedsLockHolder() const {
          (ShouldInflate() && !is_inflated());
 }
 
-void KernelSize::RecordOpener(pid_t thread_id, int flags) {
+bool KernelSize::IsLimitedWriter(pid_t thread_id, int flags) {
   rlimit limit{};
-  has_limited_writer_ |= IsForWriting(flags) && thread_id != 0 &&
-                         ::prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
-                         limit.rlim_cur != RLIM_INFINITY;
+  return IsForWriting(flags) && thread_id != 0 &&
+         ::prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
+         limit.rlim_cur != RLIM_INFINITY;
 }
 
-std::uint64_t KernelSize::PrepareCreate(int flags) {
-  const bool inflates = IsForWriting(flags) && (flags & O_APPEND) == 0 && !has_limited_writer_;
-  was_inflated_ |= inflates;
+std::uint64_t KernelSize::ChooseInitialSize(int flags, bool is_limited_writer) {
+  return IsForWriting(flags) && (flags & O_APPEND) == 0 && !is_limited_writer ? kInflationSize : 0;
+}
+
+void KernelSize::RecordCreate(std::uint64_t size) {
+  was_inflated_ |= size != 0;
   is_exact_ = true;
-  size_ = inflated_size_ = inflates ? kInflationSize : 0;
-  return size_;
+  size_ = inflated_size_ = size;
 }
 
 void KernelSize::AddHandle(int flags) {

@@ -59,10 +59,14 @@ class KernelSize {
   // Whether a request that holds the inode's lock would change this object.
   bool NeedsLockHolder() const;
 
-  // Call it first for each open. The kernel checks the offset of an append against RLIMIT_FSIZE.
-  void RecordOpener(pid_t thread_id, int flags);
-  // For a file that this mount is creating, before AddHandle. Returns the size for the reply.
-  std::uint64_t PrepareCreate(int flags);
+  // The kernel checks the offset of an append against RLIMIT_FSIZE.
+  static bool IsLimitedWriter(pid_t thread_id, int flags);
+  // Call it first for each open.
+  void RecordOpener(bool is_limited_writer) { has_limited_writer_ |= is_limited_writer; }
+  // Returns the size for the reply to the request that creates a file.
+  static std::uint64_t ChooseInitialSize(int flags, bool is_limited_writer);
+  // Call it with that size, before AddHandle.
+  void RecordCreate(std::uint64_t size);
   // `flags` are those of open(2).
   void AddHandle(int flags);
   void RemoveWriter() { --writer_count_; }

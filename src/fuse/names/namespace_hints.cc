@@ -1,5 +1,7 @@
 #include "fuse/names/namespace_hints.h"
 
+#include <csignal>
+
 namespace stripeflow::mount {
 namespace {
 
@@ -88,6 +90,19 @@ void NamespaceHints::ForgetLookup(pid_t thread_id) {
                          search_expiries_.lower_bound({thread_id + 1, 0}));
 }
 
+void NamespaceHints::SetUnverifiedName(pid_t thread_id, std::optional<UnverifiedName> name) {
+  const std::scoped_lock lock(mutex_);
+  unverified_names_.erase(thread_id);
+  if (name) unverified_names_.emplace(thread_id, std::move(*name));
+}
+
+std::optional<UnverifiedName> NamespaceHints::TakeUnverifiedName(pid_t thread_id, FileId file) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = unverified_names_.find(thread_id);
+  if (entry == unverified_names_.end() || entry->second.file != file) return std::nullopt;
+  return std::move(unverified_names_.extract(entry).mapped());
+}
+
 void NamespaceHints::RecordSearch(pid_t thread_id, FileId directory, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   search_expiries_[{thread_id, directory}] = now + kSearchLifetime;
@@ -119,6 +134,9 @@ void NamespaceHints::RemoveExpired(TimePoint now) {
     return entry.second.save_time + kMaxDirectoryAttributeAge < now;
   };
   std::erase_if(directories_, is_expired);
+  // A stopped thread may continue its call at any time.
+  std::erase_if(unverified_names_,
+                [](const auto& entry) { return ::kill(entry.first, 0) != 0 && errno == ESRCH; });
   std::erase_if(search_expiries_, [now](const auto& entry) { return entry.second <= now; });
   std::erase_if(removal_expiries_, [now](const auto& entry) { return entry.second <= now; });
   std::erase_if(lookups_, [now](const auto& entry) {

@@ -19,6 +19,13 @@ inline constexpr Duration kDirectoryAttributeTimeout = 10ms;
 // The same, with the time of the lookup that precedes the use in one system call.
 inline constexpr Duration kMaxDirectoryAttributeAge = 100ms;
 
+// The answer to a lookup request that may be from before the request's system call.
+struct UnverifiedName {
+  PathReference path;
+  FileId file = 0;
+  std::uint64_t directory_permission_version = 0;
+};
+
 // The kernel holds a directory's lock during the permission check, the lookup and the create or
 // unlink, so their calls to the metadata service limit the rate of changes in one directory. This
 // class saves two of the calls with the results of earlier ones. Thread-safe.
@@ -45,6 +52,10 @@ class NamespaceHints {
   // Counts a refusal of the lookup after the saved one, and returns the new count.
   int CountRefusal(pid_t thread_id);
   void ForgetLookup(pid_t thread_id);
+
+  // Call it for each lookup request.
+  void SetUnverifiedName(pid_t thread_id, std::optional<UnverifiedName> name);
+  std::optional<UnverifiedName> TakeUnverifiedName(pid_t thread_id, FileId file);
 
   // Call it at the end of each lookup in `directory`, whatever its result.
   void RecordSearch(pid_t thread_id, FileId directory, TimePoint now);
@@ -83,6 +94,7 @@ class NamespaceHints {
   mutable std::mutex mutex_;
   std::unordered_map<FileId, SavedDirectory> directories_;
   std::unordered_map<pid_t, SavedLookup> lookups_;
+  std::unordered_map<pid_t, UnverifiedName> unverified_names_;
   std::map<std::pair<pid_t, FileId>, TimePoint> search_expiries_;
   std::map<std::pair<pid_t, FileId>, TimePoint> removal_expiries_;
 };

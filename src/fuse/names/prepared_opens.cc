@@ -1,5 +1,7 @@
 #include "fuse/names/prepared_opens.h"
 
+#include <sys/stat.h>
+
 #include <csignal>
 
 namespace stripeflow::mount {
@@ -13,6 +15,14 @@ constexpr Duration kOpenLifetime = 60s;
 constexpr Duration kLookedUpOpenLifetime = 1s;
 
 }  // namespace
+
+bool PreparedOpen::IsUsable() const {
+  if (is_outdated) return false;
+  // In the other cases, the kernel may end the call before its permission check.
+  return !reply.file ||
+         (reply.file->type == FileType::kRegular &&
+          (flags & (O_EXCL | O_PATH | O_DIRECTORY)) == 0 && (reply.directory.mode & S_ISVTX) == 0);
+}
 
 void PreparedOpens::Activity::Record(pid_t thread_id, TimePoint now) {
   if (std::exchange(last_thread_id_, thread_id) != thread_id) other_expiry_ = last_expiry_;
@@ -68,6 +78,19 @@ std::vector<PreparedOpens::OpenPtr> PreparedOpens::ListByName(const PathReferenc
   const auto named = opens_by_name_.find({path.base, path.path});
   if (named == opens_by_name_.end()) return {};
   return {named->second.begin(), named->second.end()};
+}
+
+void PreparedOpens::MarkOutdated(const PathReference& path) {
+  for (const OpenPtr& open : ListByName(path)) open->is_outdated = true;
+}
+
+void PreparedOpens::ShareResult(const PreparedOpen& open) {
+  for (const OpenPtr& other : ListByName(open.path)) {
+    if (other->is_fetching || other->is_looked_up || other->start_time >= open.start_time) continue;
+    other->reply = open.reply;
+    other->start_time = open.start_time;
+    other->is_outdated = false;
+  }
 }
 
 std::vector<PreparedOpens::OpenPtr> PreparedOpens::ListByRevision(Revision view_revision) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <map>
@@ -17,14 +18,15 @@ namespace stripeflow::mount {
 
 // What the requests of one open with O_CREAT need while the kernel holds the directory's lock.
 struct PreparedOpen {
-  // Only this result answers later requests. If it is outdated, the commit finds out.
-  bool IsAbsent() const { return !is_outdated && !reply.file; }
+  // Whether `reply` may answer later requests. It may be outdated, so the call must be unable to
+  // return without a commit or without VerifyOpenedName.
+  bool IsUsable() const;
 
   PathReference path;
   std::string argument_path;     // Of the system call.
   std::optional<Caller> caller;  // Unset if the system call has not been inspected.
   JobSettings job;
-  bool needs_backing_file = false;
+  int flags = O_WRONLY;  // Of open(2).
   // Of the inspection, or of the lookup.
   TimePoint check_time;
   // `reply` is from a request that was sent at `start_time`.
@@ -56,6 +58,9 @@ class PreparedOpens {
   OpenPtr Find(pid_t thread_id) const;
   OpenPtr Take(pid_t thread_id);
   std::vector<OpenPtr> ListByName(const PathReference& path) const;
+  void MarkOutdated(const PathReference& path);
+  // Gives the existing file that `open` has found to the opens of that name with older results.
+  void ShareResult(const PreparedOpen& open);
   // The opens that have not reached their lookups, with a reservation from `view_revision`.
   std::vector<OpenPtr> ListByRevision(Revision view_revision) const;
 

@@ -85,7 +85,7 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info,
   node->was_looked_up = true;
   // While the file is not open here, a thread reaches it only through a path. So its next getattr
   // belongs to this system call, or follows a newer lookup.
-  if (node->open_count == 0) SaveLookupResult(shard, request, *node, {info});
+  if (node->open_count == 0) SaveLookupResult(shard, request.caller().pid, *node, {info});
   co_return Status();
 }
 
@@ -128,8 +128,8 @@ fuse_entry_param MakeRegularEntry(const FileInfo& info, std::uint64_t size,
 }
 
 // For a file that is not open here. An open that follows has no size watch, as after a notice.
-Task<Status> ReplyLeasedSize(Shard& shard, Request& request, FileNode& node, FileInfo info,
-                             LeasedSize leased) {
+Task<Status> ReplyWithoutQuery(Shard& shard, Request& request, FileNode& node, FileInfo info,
+                               LeasedSize leased) {
   node.RecordSizeNotice();
   node.last_known_size = leased.size;
   ApplyLoggedWriteTime(leased.write_time_ns, info);
@@ -150,8 +150,11 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   const FileNode::ExactSizeToken token = may_deflate ? node->GetExactSizeToken() : nullptr;
   const std::optional<LookupResult> saved = TakeLookupResult(shard, request, *node);
   if (saved && !is_for_seek && node->open_count == 0 && node->write_behind.GetEndOffset() == 0) {
-    if (const auto leased = AdvanceListing(shard, request.caller().pid, saved->info))
-      co_return co_await ReplyLeasedSize(shard, request, *node, saved->info, *leased);
+    // No program sees the size in the reply that precedes a truncate.
+    const std::optional<LeasedSize> size =
+        saved->precedes_truncate ? LeasedSize{.size = node->last_known_size}
+                                 : AdvanceListing(shard, request.caller().pid, saved->info);
+    if (size) co_return co_await ReplyWithoutQuery(shard, request, *node, saved->info, *size);
   }
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, *node, saved));
   if (request.caller().pid == 0) co_await node->RefreshKernelPermissions();
@@ -286,8 +289,8 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
   return entry;
 }
 
-void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, LookupResult result) {
-  result.thread_id = request.caller().pid;
+void SaveLookupResult(Shard& shard, pid_t thread_id, FileNode& node, LookupResult result) {
+  result.thread_id = thread_id;
   result.open_count = node.open_count;
   result.expiry = shard.loop().Now() + kLookupResultLifetime;
   if (result.thread_id != 0) node.last_lookup = std::move(result);

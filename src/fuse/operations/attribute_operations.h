@@ -13,7 +13,7 @@ inline constexpr double kUnlimitedTimeoutSeconds = 1e9;
 mode_t ToTypeBits(FileType type);
 fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
 // Lets the caller's next getattr use this result, which must then be part of the same system call.
-void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, LookupResult result);
+void SaveLookupResult(Shard& shard, pid_t thread_id, FileNode& node, LookupResult result);
 
 // Replies to a lookup.
 // `start_time` precedes the lookup of `info`.

@@ -5,7 +5,7 @@
 
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
-#include "fuse/callers/call_kind.h"
+#include "fuse/callers/caller_intent.h"
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
 #include "fuse/operations/handle_operations.h"
@@ -37,8 +37,10 @@ OpenArguments ReadOpenArguments(pid_t thread_id) {
   return {ReadPath(thread_id, call.path_addresses[0]), call.open_flags};
 }
 
-// A write-only descriptor cannot be mapped, and a later open attaches the backing file by itself.
-bool NeedsBackingFile(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
+Task<OpenArguments> FetchOpenArguments(Shard& shard, pid_t thread_id) {
+  return RunOnExecutor(shard.loop(), shard.job_executor(),
+                       [thread_id] { return ReadOpenArguments(thread_id); });
+}
 
 // Whether `path` ends in a name that it has only once, in a directory called `directory_name` or in
 // its base. The walk's next lookup is then for that name, which ".." could avoid.
@@ -76,6 +78,11 @@ Task<BackingId> RegisterBackingFile(Shard& shard, FileId id) {
   co_return result.ok() ? *result : nullptr;
 }
 
+Task<Result<PrepareCreateReply>> SendPreparation(Shard& shard, const PathReference& path) {
+  return shard.link().CallMeta(PrepareCreateRequest{
+      path.base, path.path, {shard.options().stripe_size, shard.options().stripe_count}});
+}
+
 Task<Status> FetchName(Shard& shard, OpenPtr open) {
   open->is_fetching = true;
   Status status(ECANCELED, "the lookup was cancelled");
@@ -85,14 +92,11 @@ Task<Status> FetchName(Shard& shard, OpenPtr open) {
     shard.prepared_opens().changed().NotifyAll();
   });
   open->start_time = shard.loop().Now();
-  const PrepareCreateRequest prepare{open->path.base,
-                                     open->path.path,
-                                     {shard.options().stripe_size, shard.options().stripe_count}};
-  Result<PrepareCreateReply> reply = co_await shard.link().CallMeta(prepare);
+  Result<PrepareCreateReply> reply = co_await SendPreparation(shard, open->path);
   if (reply.ok()) {
     open->reply = std::move(*reply);
     open->backing_id = nullptr;
-    if (open->reply.reservation && open->needs_backing_file)
+    if (open->reply.reservation && NeedsBackingFile(open->flags))
       open->backing_id = co_await RegisterBackingFile(shard, open->reply.reservation->id);
   }
   status = reply.status();
@@ -105,10 +109,8 @@ Task<OpenPtr> FindCurrentOpen(Shard& shard, pid_t thread_id, FileId directory) {
   PreparedOpens& opens = shard.prepared_opens();
   const OpenPtr open = opens.Find(thread_id);
   if (!open || open->is_looked_up || open->path.base != directory) co_return nullptr;
-  const auto read_path = [thread_id] { return ReadOpenArguments(thread_id).path; };
-  const std::filesystem::path path =
-      co_await RunOnExecutor(shard.loop(), shard.job_executor(), read_path);
-  if (path.native() != open->argument_path) {
+  const OpenArguments arguments = co_await FetchOpenArguments(shard, thread_id);
+  if (arguments.path.native() != open->argument_path || arguments.flags != open->flags) {
     opens.Take(thread_id);
     co_return nullptr;
   }
@@ -126,13 +128,12 @@ Task<OpenPtr> InspectCaller(Shard& shard, const Request& request, FileId directo
     if (!IsPathInDirectory(path, directory_name, may_be_base)) return nullptr;
     Result<JobSettings> job = jobs.FindJobs(caller);
     if (!job.ok()) return nullptr;
-    return std::make_shared<PreparedOpen>(
-        PreparedOpen{.path = {directory, path.filename()},
-                     .argument_path = path,
-                     .caller = DescribeCaller(caller),
-                     .job = std::move(*job),
-                     .needs_backing_file = NeedsBackingFile(flags),
-                     .check_time = now});
+    return std::make_shared<PreparedOpen>(PreparedOpen{.path = {directory, path.filename()},
+                                                       .argument_path = path,
+                                                       .caller = DescribeCaller(caller),
+                                                       .job = std::move(*job),
+                                                       .flags = flags,
+                                                       .check_time = now});
   };
   return RunOnExecutor(shard.loop(), shard.job_executor(), inspect);
 }
@@ -149,20 +150,18 @@ Result<FileInfo> GetLookupResult(const PreparedOpen& open) {
   return MakeSystemError(open.path.path, ENOENT);
 }
 
-// Each change of a name through this mount starts with its lookup.
-void MarkOutdated(PreparedOpens& opens, const PathReference& path) {
-  for (const OpenPtr& other : opens.ListByName(path)) other->is_outdated = true;
-}
-
-Task<Status> OpenNewFile(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
-                         TimePoint start_time, std::shared_ptr<FileCreation> creation,
-                         BackingId backing_id) {
-  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  if (creation->thread_id != 0) node->creation = std::move(creation);
-  if (NeedsBackingFile(flags))
-    SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach(std::move(backing_id)));
-  co_return co_await OpenCreated(shard, request, std::move(info), flags, std::move(job),
-                                 start_time);
+// The ranks that open one shared file all need this, and the first does it for the others.
+Task<Status> RefetchName(Shard& shard, pid_t thread_id, OpenPtr open) {
+  PreparedOpens& opens = shard.prepared_opens();
+  open->is_outdated = false;
+  opens.Add(thread_id, open);
+  const ScopeExit remove_open([&] {
+    if (opens.Find(thread_id) == open) opens.Take(thread_id);
+  });
+  SF_CO_RETURN_IF_ERROR(co_await FetchName(shard, open));
+  if (open->reply.file && !open->is_outdated && opens.Find(thread_id) == open)
+    opens.ShareResult(*open);
+  co_return Status();
 }
 
 // The call has taken effect, so it must not be repeated if another mount deletes the file.
@@ -212,8 +211,9 @@ void DeferCreate(Shard& shard, Request& request, PreparedOpen& open, mode_t mode
   const auto creation = std::make_shared<FileCreation>(owner.loop(), request.caller().pid);
   shard.mount().hints().ForgetLookup(request.caller().pid);
   shard.prepared_opens().BeginCommit(open.path);
-  owner.Submit(std::move(request), OpenNewFile, info, flags, open.job, shard.loop().Now(), creation,
-               open.backing_id);
+  OpenUncommitted(
+      shard.mount(), request,
+      {std::move(info), flags, open.job, shard.loop().Now(), creation, open.backing_id});
   shard.RunDetached(CommitCreate(shard, std::move(create), flags, creation));
 }
 
@@ -223,7 +223,7 @@ Task<std::optional<FileInfo>> PrepareOpenIn(Shard& shard, const Request& request
   PreparedOpens& opens = shard.prepared_opens();
   const pid_t thread_id = request.caller().pid;
   OpenPtr open = co_await FindCurrentOpen(shard, thread_id, directory);
-  if (open && !open->IsAbsent()) co_return std::nullopt;
+  if (open && !open->IsUsable()) co_return std::nullopt;
   if (!open) {
     if (!MayDeferCommit(shard, thread_id) ||
         !opens.RecordVisit(thread_id, directory, shard.loop().Now())) {
@@ -253,10 +253,19 @@ Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathRef
   opens.Take(thread_id);
   // ENOENT would make the kernel drop the name of the file that it is opening.
   while (opens.IsCommitPending(path)) co_await opens.changed().Wait();
-  if (open) {
-    if (!open->IsAbsent()) SF_CO_RETURN_IF_ERROR(co_await FetchName(shard, open));
+  NamespaceHints& hints = shard.mount().hints();
+  hints.SetUnverifiedName(thread_id, std::nullopt);
+  if (open && open->IsUsable() && MayDeferCommit(shard, thread_id)) {
+    if (const std::optional<FileInfo>& file = open->reply.file) {
+      opens.ShareResult(*open);
+      hints.SetUnverifiedName(
+          thread_id, UnverifiedName{path, file->id, open->reply.directory.permission_version});
+    }
+  } else if (open) {
+    SF_CO_RETURN_IF_ERROR(co_await RefetchName(shard, thread_id, open));
   } else {
-    MarkOutdated(opens, path);
+    // Each change of a name through this mount starts with its lookup.
+    opens.MarkOutdated(path);
     start_time = shard.loop().Now();
     if (!MayDeferCommit(shard, thread_id) ||
         !opens.HasOtherCreator(thread_id, path.base, start_time)) {
@@ -301,7 +310,7 @@ Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, m
   PreparedOpens& opens = shard.prepared_opens();
   const fuse_ctx caller = request.caller();
   const OpenPtr open = opens.Take(caller.pid);
-  MarkOutdated(opens, path);
+  opens.MarkOutdated(path);
   opens.RecordCreate(caller.pid, path.base, shard.loop().Now());
   const bool is_deferred = open && open->is_looked_up && HaveEqualFields(open->path, path) &&
                            MayDeferCommit(shard, caller.pid);
@@ -321,8 +330,7 @@ Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, m
   Shard& owner = shard.mount().GetShard(info.id);
   const auto creation = std::make_shared<FileCreation>(owner.loop(), caller.pid);
   creation->outcome = info;
-  owner.Submit(std::move(request), OpenNewFile, info, flags, job, start_time, creation,
-               BackingId());
+  owner.Submit(std::move(request), OpenCreated, NewFile{info, flags, job, start_time, creation});
   co_return Status();
 }
 
@@ -353,7 +361,26 @@ Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id) {
   SF_CO_RETURN_IF_ERROR(outcome);
   node->UpdatePermissions(*outcome);
   // The permission check needs no size.
-  SaveLookupResult(shard, request, *node, {.info = *outcome, .is_new_file = true});
+  SaveLookupResult(shard, request.caller().pid, *node, {.info = *outcome, .is_new_file = true});
+  co_return Status();
+}
+
+Task<Status> VerifyOpenedName(Shard& shard, const Request& request, FileId id) {
+  const pid_t thread_id = request.caller().pid;
+  const auto name = shard.mount().hints().TakeUnverifiedName(thread_id, id);
+  if (!name) co_return Status();
+  // The open may have failed before its permission check, and this may be a later fstat.
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  if (!call.may_create_file && call.kind != CallKind::kUnreadable) co_return Status();
+  const Result<PrepareCreateReply> reply = co_await SendPreparation(shard, name->path);
+  if (reply.status().code() != ENOENT) SF_CO_RETURN_IF_ERROR(reply);
+  if (!reply.ok() || !reply->file || reply->file->id != id ||
+      reply->directory.permission_version != name->directory_permission_version) {
+    co_return MakeError(ESTALE, "name={:?} has changed since its lookup", name->path.path);
+  }
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(*reply->file));
+  SaveLookupResult(shard, thread_id, *node,
+                   {.info = *reply->file, .precedes_truncate = (call.open_flags & O_TRUNC) != 0});
   co_return Status();
 }
 

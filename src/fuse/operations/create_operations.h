@@ -14,8 +14,9 @@
 // 3. The commit runs after that reply. The getattr request of the kernel's permission check, which
 //    holds no lock, waits for it and reports its error.
 //
-// Without step 1, the lookup reserves the id. See specs/deferred_create.pml and
-// journal/parallel-creates.md. Except for the last, these functions run on the namespace shard.
+// Without step 1, the lookup reserves the id. If step 1 finds a file, that answers the lookup, and
+// the getattr request verifies the name. See specs/deferred_create.pml, specs/verified_open.pml and
+// journal/parallel-creates.md. Except for the last two, these functions run on the namespace shard.
 namespace stripeflow::mount {
 
 // Await it before the reply to a getattr request for `directory`. If the caller is about to open a
@@ -37,5 +38,10 @@ Task<> WaitForCommits(Shard& shard, FileId directory);
 // Waits until the file has been committed, if this mount is creating it. A failed commit is an
 // error for its creator only.
 Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id);
+
+// Await it for each getattr request. Returns ESTALE, on which the kernel repeats the path walk, if
+// step 1 has led the caller's open to `id` and the name or its directory's permissions have
+// changed.
+Task<Status> VerifyOpenedName(Shard& shard, const Request& request, FileId id);
 
 }  // namespace stripeflow::mount

@@ -30,19 +30,17 @@ struct OpenReply {
   std::uint32_t backing_id = 0;
 };
 
-// A close that takes the inode's lock waits for every write in progress, and every later write
-// waits for it. So it is skipped, unless it has to report buffered writes or release locks.
-bool SkipsFlush(Shard& shard, const Handle& handle, pid_t thread_id) {
-  return shard.mount().connection().flush_takes_lock && !handle.may_buffer() &&
-         !handle.node->lock_holders.NeedsFlush(thread_id);
-}
+struct CreateRequestReply {
+  fuse_entry_out entry;
+  OpenReply open;
+};
 
 // libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
 OpenReply MakeOpenReply(const Handle& handle) {
-  const FileNode& node = *handle.node;
   const std::uint32_t flags =
       FOPEN_DIRECT_IO | kParallelDirectWrites | (handle.skips_flush ? FOPEN_NOFLUSH : 0);
-  if (node.backing.is_attached()) return {handle.id, flags | kPassthrough, node.backing.id()};
+  if (handle.node && handle.node->backing.is_attached())
+    return {handle.id, flags | kPassthrough, handle.node->backing.id()};
   return {handle.id, flags};
 }
 
@@ -62,17 +60,42 @@ fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
   return entry;
 }
 
-Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<FileNode>& node,
-                   int flags, JobSettings job) {
-  job.uses_write_behind |= shard.options().uses_write_behind || node->last_info().uses_write_behind;
-  Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
-  handle.skips_flush = SkipsFlush(shard, handle, request.caller().pid);
+// Returns the settings of a handle for `owner`, without its node. Thread-safe.
+Handle MakeHandle(Shard& owner, const FileInfo& info, int flags, JobSettings job) {
+  job.uses_write_behind |= owner.options().uses_write_behind || info.uses_write_behind;
+  Handle handle{.id = owner.files().AllocateHandleId(), .flags = flags, .job = std::move(job)};
+  // A close that takes the inode's lock waits for every write in progress, and every later write
+  // waits for it. So it is skipped, unless it has to report buffered writes or release locks.
+  handle.skips_flush = owner.mount().connection().flush_takes_lock && !handle.may_buffer();
+  return handle;
+}
+
+// `settings` are from MakeHandle.
+Handle& OpenHandle(Shard& shard, pid_t thread_id, const std::shared_ptr<FileNode>& node,
+                   Handle settings) {
+  Handle& handle =
+      shard.files().OpenHandle(settings.id, node, settings.flags, std::move(settings.job));
+  handle.skips_flush = settings.skips_flush && !node->lock_holders.NeedsFlush(thread_id);
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.
   if (node->open_count > 1) {
     handle.transfer_path = {&shard.mount().GetShardInRotation(), node->OpenEngineFile()};
   }
+  return handle;
+}
+
+Handle& OpenFirstHandle(Shard& shard, const std::shared_ptr<FileNode>& node, const NewFile& file,
+                        bool is_limited_writer, Handle settings) {
+  const pid_t thread_id = file.creation->thread_id;
+  node->kernel_size.RecordOpener(is_limited_writer);
+  node->kernel_size.RecordCreate(KernelSize::ChooseInitialSize(file.flags, is_limited_writer));
+  Handle& handle = OpenHandle(shard, thread_id, node, std::move(settings));
+  node->has_all_page_copies = node->read_write_count != 0;
+  node->watch.size_time = file.start_time;
+  node->RecordModeQuery(file.start_time);
+  // The kernel's permission check asks for the attributes before open returns.
+  SaveLookupResult(shard, thread_id, *node, {.info = file.info, .is_new_file = true});
   return handle;
 }
 
@@ -144,18 +167,16 @@ void ReplyOrClose(Shard& shard, Request& request, const Handle& handle, const Re
 
 void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const FileInfo& info,
                    std::uint64_t size) {
-  const struct {
-    fuse_entry_out entry;
-    OpenReply open;
-  } reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
+  const CreateRequestReply reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
   ReplyOrClose(shard, request, handle, reply);
 }
 
 // Opens a file that may have data. `created` is set for a create request.
 Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNode> node, int flags,
                           JobSettings job, const FileInfo* created) {
-  node->kernel_size.RecordOpener(request.caller().pid, flags);
-  const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
+  node->kernel_size.RecordOpener(KernelSize::IsLimitedWriter(request.caller().pid, flags));
+  const Handle& handle = OpenHandle(shard, request.caller().pid, node,
+                                    MakeHandle(shard, node->last_info(), flags, std::move(job)));
   const ScopeExit close_if_cancelled([&] {
     if (request.is_pending()) CloseHandle(shard, handle.id);
   });
@@ -184,20 +205,40 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
 
 }  // namespace
 
-Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
-                         TimePoint start_time) {
-  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  node->kernel_size.RecordOpener(request.caller().pid, flags);
-  const std::uint64_t size = node->kernel_size.PrepareCreate(flags);
-  const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
-  co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
-  node->has_all_page_copies = node->read_write_count != 0;
-  node->watch.size_time = start_time;
-  node->RecordModeQuery(start_time);
-  // The kernel's permission check asks for the attributes before open returns.
-  SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
-  ReplyToCreate(shard, request, handle, info, size);
+Task<Status> OpenCreated(Shard& shard, Request& request, NewFile file) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(file.info));
+  const pid_t thread_id = request.caller().pid;
+  if (thread_id != 0) node->creation = file.creation;
+  if (NeedsBackingFile(file.flags))
+    SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach(std::move(file.backing_id)));
+  const bool is_limited_writer = KernelSize::IsLimitedWriter(thread_id, file.flags);
+  const Handle& handle = OpenFirstHandle(shard, node, file, is_limited_writer,
+                                         MakeHandle(shard, file.info, file.flags, file.job));
+  co_await node->backing.ExpectOpen(thread_id, handle.id);
+  ReplyToCreate(shard, request, handle, file.info,
+                KernelSize::ChooseInitialSize(file.flags, is_limited_writer));
   co_return Status();
+}
+
+void OpenUncommitted(Mount& mount, Request& request, NewFile file) {
+  Shard& owner = mount.GetShard(file.info.id);
+  // The kernel opens a backing file through the file's shard, under the same lock.
+  if (NeedsBackingFile(file.flags) ||
+      !ClientEngine::OpenFile({file.info.id, file.info.layout}).ok())
+    return owner.Submit(std::move(request), OpenCreated, std::move(file));
+  const bool is_limited_writer = KernelSize::IsLimitedWriter(request.caller().pid, file.flags);
+  const Handle handle = MakeHandle(owner, file.info, file.flags, file.job);
+  const CreateRequestReply reply{
+      MakeEntryReply(file.info, KernelSize::ChooseInitialSize(file.flags, is_limited_writer)),
+      MakeOpenReply(handle)};
+  // Each request for the file follows the reply, and so follows this in the shard's queue.
+  owner.Post([&owner, file = std::move(file), is_limited_writer, handle] {
+    const std::shared_ptr<FileNode> node = *owner.files().Update(file.info);
+    node->creation = file.creation;
+    OpenFirstHandle(owner, node, file, is_limited_writer, handle);
+  });
+  if (!request.ReplyBytes(std::as_bytes(std::span(&reply, 1))))
+    owner.Post([&owner, handle_id = handle.id] { CloseHandle(owner, handle_id); });
 }
 
 Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int flags,

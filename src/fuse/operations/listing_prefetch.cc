@@ -15,7 +15,8 @@ Task<> LeaseSize(Shard& shard, FileHandle handle) {
 }
 
 // It runs on the namespace shard, so that the lookups fill the cache of that shard's service.
-Task<> PrefetchFiles(Shard& shard, FileId directory, std::vector<std::string> names) {
+Task<> PrefetchFiles(Shard& shard, FileId directory, std::vector<std::string> names,
+                     bool needs_sizes) {
   const TimePoint deadline = shard.loop().Now() + kReadLeaseTerm;
   std::vector<Task<Result<FileInfo>>> lookups;
   lookups.reserve(names.size());
@@ -24,6 +25,7 @@ Task<> PrefetchFiles(Shard& shard, FileId directory, std::vector<std::string> na
     lookups.push_back(shard.link().meta().Call(lookup, deadline));
   }
   std::vector<Result<FileInfo>> files = co_await WhenAll(std::move(lookups));
+  if (!needs_sizes) co_return;
   Shard& target = shard.mount().GetShardInRotation();
   target.Post([&target, files = std::move(files)] {
     for (const Result<FileInfo>& file : files) {
@@ -41,10 +43,19 @@ std::optional<LeasedSize> AdvanceListing(Shard& shard, pid_t thread_id, const Fi
   if (!names.empty()) {
     Shard& target = shard.mount().GetNamespaceShard();
     target.Post([&target, directory = file.parent, names = std::move(names)]() mutable {
-      target.RunUntilShutdown(PrefetchFiles(target, directory, std::move(names)));
+      target.RunUntilShutdown(
+          PrefetchFiles(target, directory, std::move(names), /*needs_sizes=*/true));
     });
   }
   return listings.TakeSize(file, shard.loop().Now());
+}
+
+void AdvanceListingByRemoval(Shard& shard, pid_t thread_id, FileId directory, FileId file) {
+  std::vector<std::string> names = shard.mount().hints().listings().RecordStat(
+      thread_id, {.id = file, .parent = directory}, shard.loop().Now());
+  if (!names.empty())
+    shard.RunUntilShutdown(
+        PrefetchFiles(shard, directory, std::move(names), /*needs_sizes=*/false));
 }
 
 }  // namespace stripeflow::mount

@@ -7,6 +7,7 @@
 #include "fuse/callers/caller.h"
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/listing_prefetch.h"
 #include "fuse/operations/orphan_operations.h"
 #include "fuse/operations/quota_operations.h"
 #include "mount_protocol/removal_ioctl.h"
@@ -48,6 +49,7 @@ Task<Result<FileId>> RemoveName(
   Orphan orphan{.pin = link.PinSession()};
   SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
   request.orphan_session = orphan.session;
+  co_await shard.releases().SendDelayedReleases();
   const TimePoint start_time = shard.loop().Now();
   std::optional<FileId> orphan_id;  // Set once the outcome is known.
   // It also runs if the call is cancelled, after which the request may still be applied.
@@ -184,8 +186,10 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
   RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
   remove.expected = hints.TakeLookup(request.caller().pid, remove.path).value_or(EntryVersion());
   hints.ForgetLookup(request.caller().pid);
+  AdvanceListingByRemoval(shard, request.caller().pid, remove.path.base, remove.expected.file);
   ForbidInterruption(request);
   const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, remove.path);
+  const ScopeExit mark_outdated([&] { shard.prepared_opens().MarkOutdated(remove.path); });
   SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
                          co_await RemoveName(shard, *removal, remove, &MetaClient::Remove));
   hints.RecordRemoval(request.caller().pid, remove.path.base, shard.loop().Now());
@@ -251,6 +255,10 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .caller = DescribeCaller(request.caller())};
   ForbidInterruption(request);
   const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, rename.target);
+  const ScopeExit mark_outdated([&] {
+    shard.prepared_opens().MarkOutdated(rename.source);
+    shard.prepared_opens().MarkOutdated(rename.target);
+  });
   SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
                          co_await RemoveName(shard, *removal, rename, &MetaClient::Rename));
   if (request.caller().pid == 0) {

@@ -41,7 +41,9 @@ void AdoptOrphan(Shard& shard, FileId id, Orphan orphan) {
   } else {
     // That shard's connection leads to the service that has just removed the name.
     Shard& sender = shard.mount().GetNamespaceShard();
-    sender.Post([&sender, id, orphan] { sender.RunDetached(ReleaseOrphan(sender, id, orphan)); });
+    sender.Post([&sender, id, orphan] {
+      sender.RunDetached(sender.releases().RunRelease(ReleaseOrphan(sender, id, orphan)));
+    });
   }
 }
 

@@ -165,6 +165,7 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
     }
   }
   SF_CO_RETURN_IF_ERROR(co_await WaitForCreation(shard, request, id));
+  SF_CO_RETURN_IF_ERROR(co_await VerifyOpenedName(shard, request, id));
   const std::optional<FileSnapshot> snapshot =
       shard.mount().retries().TakeAttributes(request.caller().pid, id, shard.loop().Now());
   const Status status = co_await GetAttributes(shard, request, id, is_for_seek);

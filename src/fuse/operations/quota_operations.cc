@@ -96,6 +96,8 @@ Task<Result<QuotaReservation>> ChargeAppend(Shard& shard, FileNode& node, std::u
 }
 
 Task<Result<UserQuota>> FetchUserQuota(Shard& shard, std::uint32_t uid) {
+  // A file counts until its release.
+  co_await shard.mount().GetNamespaceShard().releases().WaitForReleases(shard.loop());
   QuotaTable& quotas = shard.mount().quotas();
   const TimePoint start_time = shard.loop().Now();
   Task<Result<QuotaReply>> fetch = FetchCurrentQuota(

@@ -1,0 +1,36 @@
+#include "fuse/names/release_scheduler.h"
+
+#include "base/scope_exit.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// Covers the lookup that precedes the next removal.
+constexpr Duration kMaxReleaseDelay = 10ms;
+constexpr Duration kReleaseTimeout = 1s;
+constexpr Duration kPollInterval = 1ms;
+
+}  // namespace
+
+Task<Status> ReleaseScheduler::RunRelease(Task<Status> release) {
+  ++started_count_;
+  const ScopeExit count_end([this] { ++ended_count_; });
+  co_await removal_started_.WaitUntil(loop_.Now() + kMaxReleaseDelay);
+  co_return co_await release;
+}
+
+Task<> ReleaseScheduler::SendDelayedReleases() {
+  if (started_count_ == ended_count_) co_return;
+  removal_started_.NotifyAll();
+  // All requests then leave in one write to the socket.
+  co_await YieldToLoop(loop_);
+}
+
+Task<> ReleaseScheduler::WaitForReleases(EventLoop& caller_loop) const {
+  const std::uint64_t started_count = started_count_;
+  const TimePoint deadline = caller_loop.Now() + kReleaseTimeout;
+  while (ended_count_ < started_count && caller_loop.Now() < deadline)
+    co_await SleepFor(caller_loop, kPollInterval);
+}
+
+}  // namespace stripeflow::mount
