@@ -21,6 +21,7 @@ Task<Status> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Member
   const SaveSnapshotRequest request{view.revision};
   PeerTable peers(loop, network, options.cluster_key, view);
   std::set<DomainId> saved_domains;
+  std::set<DomainId> reached_domains;  // Within the current lease duration.
   std::set<DomainId> called_domains;
   Condition saved(loop);
   const auto call_peer = [&](ServerId peer, DomainId domain) -> Task<> {
@@ -28,10 +29,11 @@ Task<Status> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Member
     called_domains.erase(domain);
     if (!reply.ok()) co_return;
     saved_domains.insert(domain);
+    reached_domains.insert(domain);
     saved.NotifyAll();
   };
   TaskScope calls;
-  const TimePoint isolation_time = loop.Now() + view.settings.GetLeaseDuration();
+  TimePoint isolation_time = loop.Now() + view.settings.GetLeaseDuration();
   while (true) {
     if (peers.view().revision != view.revision) peers.Update(view);
     // If all servers have the same name, each disk is a domain.
@@ -46,7 +48,7 @@ Task<Status> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Member
       if (peer.shard.is_rebuilt || domain == get_domain(options.server_id)) continue;
       domains.insert(domain);
       if (peer.HasLiveDisk()) live_domains.insert(domain);
-      if (peer.HasLiveDisk() && !saved_domains.contains(domain) &&
+      if (peer.HasLiveDisk() && !reached_domains.contains(domain) &&
           called_domains.size() < kConcurrentCallCount && called_domains.insert(domain).second) {
         calls.Spawn(call_peer(peer.id, domain));
       }
@@ -55,10 +57,15 @@ Task<Status> SaveFailoverOnPeers(EventLoop& loop, Network& network, const Member
     const std::size_t required_count = std::max(GetFailoverWitnessCount(view, domains.size()),
                                                 std::min<std::size_t>(live_domains.size(), 2));
     if (saved_domains.size() >= required_count) co_return Status();
-    // The host's own domain is all that an isolated owner reaches.
-    if (loop.Now() >= isolation_time && saved_domains.size() <= 1 && live_domains.size() > 2) {
-      co_return MakeError(kShardMovedError, "server={} cannot reach the other domains",
-                          options.acting_owner);
+    if (loop.Now() >= isolation_time) {
+      // The host's own domain is all that an isolated owner reaches.
+      if (reached_domains.size() <= 1 && live_domains.size() > 2) {
+        co_return MakeError(kShardMovedError, "server={} cannot reach the other domains",
+                            options.acting_owner);
+      }
+      // A partition may have begun after the first replies.
+      reached_domains.clear();
+      isolation_time = loop.Now() + view.settings.GetLeaseDuration();
     }
     co_await saved.WaitUntil(loop.Now() + kRetryDelay);
   }
