@@ -7,9 +7,11 @@ namespace {
 
 constexpr std::uint64_t kCapacity = 32 * kMiB;
 
-void RestartWithDamagedIndex(const TestCluster& cluster) {
+void RestartWithDamagedIndex(const TestCluster& cluster,
+                             std::initializer_list<std::size_t> offset_divisors = {2}) {
   cluster.Stop(Server(0));
-  DamageIndexFiles(cluster.GetDataDirectory(Server(0)), ".sst");
+  for (const std::size_t divisor : offset_divisors)
+    DamageIndexFiles(cluster.GetDataDirectory(Server(0)), ".sst", divisor);
   cluster.Up();
 }
 
@@ -43,7 +45,8 @@ TEST(DamagedIndexTest, AfterSegmentsWereReusedTheServerCatchesUpFromParity) {
   ReuseSegments(cluster);
   ModeledFile file(cluster.Connect(), "/file", 1);
   file.Write(0, 4 * kMiB);
-  RestartWithDamagedIndex(cluster);
+  // A single bit may be in a block that has only entries of the deleted files.
+  RestartWithDamagedIndex(cluster, {2, 3, 4, 6, 10, 30, 1000});
   // A read can bypass a slow server, which is then healthy until it finds the damage.
   ASSERT_TRUE(WaitUntil([&] {
     EXPECT_TRUE(file.Verify(cluster.Connect()));
