@@ -98,6 +98,8 @@ class Call {
   bool accepts_lost_size() const { return file_->handle.accepts_lost_size; }
   SessionId lock_session() const { return file_->handle.lock_session; }
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
+  // The rows of each parity group, or 0 without parity. It needs a view.
+  std::size_t GetParityCount() { return has_parity() ? servers().GetSettings().parity_count : 0; }
   KnownSize& known_size() const { return file_->known_size; }
   std::uint64_t& hole_size() const { return file_->hole_size; }
   std::int64_t write_time_ns() const { return file_->write_time_ns; }

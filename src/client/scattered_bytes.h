@@ -7,7 +7,6 @@
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
-#include "base/xor.h"
 
 // Operations on the concatenation of several buffers.
 namespace stripeflow::client {
@@ -17,15 +16,6 @@ std::uint32_t ComputeScatteredCrc(const std::vector<View>& buffers) {
   std::uint32_t crc = 0;
   for (const View& buffer : buffers) crc = ComputeCrc32c(buffer, crc);
   return crc;
-}
-
-// `target` must be at least as long as `buffers` together.
-template <typename View>
-void XorScatteredInto(MutableByteView target, const std::vector<View>& buffers) {
-  for (const View& buffer : buffers) {
-    XorInto(target, buffer);
-    target = target.subspan(buffer.size());
-  }
 }
 
 // Calls `visit(source, target)` for consecutive parts of equal size. `targets` must be at least as

@@ -23,15 +23,16 @@ std::vector<ServerId> ListPreferredServers(Call& call) {
 std::size_t GetMaxMemberCount(Call& call, const std::vector<ServerId>& preferred) {
   const Placement& placement = call.GetPlacement();
   const std::size_t domain_count = placement.CountDomains(call.layout().servers);
+  const std::size_t parity_count = call.GetParityCount();
   std::size_t usable_count = placement.CountDomains(preferred);
   // Otherwise the disks beside a slow or absent one would be its only delegates.
   if (usable_count == domain_count && preferred.size() < call.layout().servers.size() &&
-      domain_count > 3)
+      domain_count > parity_count + 2)
     --usable_count;
   // When most domains seem to be in trouble, smaller groups would only add to the load.
   // A deleted file may have no domain left.
-  return std::clamp<std::size_t>(std::max(usable_count, domain_count / 2 + 1) - 1, 1,
-                                 kMaxGroupMemberCount);
+  usable_count = std::max({usable_count, domain_count / 2 + 1, parity_count + 1});
+  return std::min(usable_count - parity_count, kMaxGroupMemberCount);
 }
 
 std::vector<ServerId> ExcludeServers(std::vector<ServerId> servers,

@@ -11,7 +11,7 @@ namespace stripeflow::client {
 // Returns the responsive servers of the set that are not slow, in layout order.
 std::vector<ServerId> ListPreferredServers(Call& call);
 
-// The most members that leave room for delegates and the holder on the `preferred` servers.
+// The most members that leave room for delegates and the holders on the `preferred` servers.
 std::size_t GetMaxMemberCount(Call& call, const std::vector<ServerId>& preferred);
 
 // Keeps the order of `servers`.

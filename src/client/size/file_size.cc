@@ -76,7 +76,7 @@ class SizeRound {
         requests_leases_(requests_leases),
         pending_servers_(call.layout().servers),
         data_sizes_(pending_servers_.size(), kMaxFileSize),
-        spare_count_(call.has_parity() ? 1 : 0),
+        spare_count_(call.GetParityCount()),
         reported_sizes_(call),
         changed_(call.loop()) {}
 
@@ -147,7 +147,7 @@ class SizeRound {
     return hole_size;
   }
 
-  // The last servers add nothing that was acknowledged and is needed, but they may have the second
+  // The last servers add nothing that was acknowledged and is needed, but they may have a further
   // copy of a mark, or the only copy of a failed write's mark.
   Task<> WaitForLastServers(Duration elapsed) {
     ServerPool& servers = call_.servers();
@@ -160,8 +160,8 @@ class SizeRound {
            (needs_all_replies || std::ranges::any_of(pending_servers_, is_responsive))) {
       const bool is_notified = co_await changed_.WaitUntil(deadline);
       if (is_notified) continue;
-      if (!needs_all_replies && pending_servers_.size() == 1) {
-        servers.GetLink(pending_servers_[0]).MarkUnresponsive();
+      if (!needs_all_replies && pending_servers_.size() <= call_.GetParityCount()) {
+        for (const ServerId id : pending_servers_) servers.GetLink(id).MarkUnresponsive();
       }
       break;
     }
@@ -181,7 +181,8 @@ class SizeRound {
     // No rebuild waits for a deleted or migrated file, so too few of its disks may remain.
     std::vector<ServerId> disks = call_.layout().servers;
     std::erase_if(disks, is_rebuilt);
-    if (Placement(**view, call_.layout()).CountDomains(disks) < 2) co_return;
+    if (Placement(**view, call_.layout()).CountDomains(disks) <= (*view)->settings.parity_count)
+      co_return;
     may_precede_rebuild_ = std::ranges::any_of(pending_servers_, [&](ServerId id) {
       const ServerInfo* initial = initial_view->FindServer(id);
       return is_rebuilt(id) && (initial == nullptr || !initial->shard.is_rebuilt ||

@@ -1,5 +1,7 @@
 #include "client/size/reported_sizes.h"
 
+#include <algorithm>
+
 #include "client/connections/server_request.h"
 #include "client/connections/server_selector.h"
 #include "protocol/mark_messages.h"
@@ -7,8 +9,9 @@
 namespace stripeflow::client {
 namespace {
 
-// Returns kNoServer if the file has only one other domain, and that does not answer. It may have
-// the second copy of an acknowledged mark, so waiting would let a single fault block the query.
+// Returns kNoServer if the remaining domains do not answer, and the file has so few that parity
+// covers their loss. They may have the other copies of an acknowledged mark, so waiting would let a
+// tolerated fault block the query.
 Task<Result<ServerId>> ChooseTarget(Call& call, ServerSelector& selector,
                                     std::vector<ServerId> excluded,
                                     const std::vector<ServerId>& failed_targets) {
@@ -19,7 +22,7 @@ Task<Result<ServerId>> ChooseTarget(Call& call, ServerSelector& selector,
     const ServerInfo* server = call.engine().meta.cached_view()->FindServer(id);
     return server == nullptr || server->shard.is_rebuilt;
   });
-  if (call.GetPlacement().CountDomains(disks) > 2) {
+  if (call.GetPlacement().CountDomains(disks) > 2 * call.GetParityCount()) {
     co_return co_await selector.ChooseFallback(std::move(excluded));
   }
   disks = ExcludeServers(ExcludeServers(std::move(disks), std::move(excluded)), failed_targets);
@@ -34,17 +37,28 @@ Task<Result<ServerId>> ChooseTarget(Call& call, ServerSelector& selector,
 void ReportedSizes::AddReply(ServerId server, const SizeReply& reply) {
   if (reply.truncate_revision < truncate_revision_) return;
   if (std::exchange(truncate_revision_, reply.truncate_revision) != reply.truncate_revision) {
-    maximum_ = disk_maximum_ = {};
+    maximum_ = {};
+    disk_maxima_.clear();
   }
   if (reply.size > maximum_.size) maximum_ = {server, reply.size};
   if (call_.servers().IsActing(server)) return;
   const Placement& placement = call_.GetPlacement();
-  if (disk_maximum_.size != 0 &&
-      placement.GetDomain(server) != placement.GetDomain(disk_maximum_.server)) {
-    call_.known_size().Merge(truncate_revision_, std::min(reply.size, disk_maximum_.size));
+  const auto same_domain =
+      std::ranges::find(disk_maxima_, placement.GetDomain(server),
+                        [&](const Report& report) { return placement.GetDomain(report.server); });
+  if (same_domain != disk_maxima_.end()) {
+    if (same_domain->size >= reply.size) return;
+    disk_maxima_.erase(same_domain);
   }
-  if (reply.size > disk_maximum_.size) disk_maximum_ = {server, reply.size};
-  if (disk_maximum_.size == maximum_.size) maximum_ = disk_maximum_;
+  disk_maxima_.insert(
+      std::ranges::upper_bound(disk_maxima_, reply.size, std::greater(), &Report::size),
+      Report{server, reply.size});
+  const std::size_t copy_count = call_.GetParityCount() + 1;
+  if (disk_maxima_.size() >= copy_count) {
+    disk_maxima_.resize(copy_count);
+    call_.known_size().Merge(truncate_revision_, disk_maxima_.back().size);
+  }
+  if (disk_maxima_[0].size == maximum_.size) maximum_ = disk_maxima_[0];
 }
 
 std::uint64_t ReportedSizes::GetMaximum() const {
@@ -57,11 +71,14 @@ Task<Result<bool>> ReportedSizes::ReplicateMaximum() {
   const Placement placement = call_.GetPlacement();
   // An acting owner has the marks from an unknown disk.
   std::vector<ServerId> holders;
-  if (!call_.servers().IsActing(source.server)) holders.push_back(source.server);
+  for (const Report& report : disk_maxima_) {
+    if (report.size == source.size && !call_.servers().IsActing(report.server))
+      holders.push_back(report.server);
+  }
   ServerSelector selector(call_);
   ReplicateMarksRequest request;
   std::vector<ServerId> failed_targets;
-  while (holders.size() < 2) {
+  while (holders.size() <= call_.GetParityCount()) {
     SF_CO_ASSIGN_OR_RETURN(
         const ServerId target,
         co_await ChooseTarget(call_, selector, placement.ExpandToDomains(holders), failed_targets));

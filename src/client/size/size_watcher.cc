@@ -6,9 +6,6 @@
 namespace stripeflow::client {
 namespace {
 
-// A watcher may have missed one server of the file.
-constexpr std::size_t kAnnouncementCount = 2;
-
 Task<Status> AnnounceTruncateTo(Call& call, ServerId server, AnnounceTruncateRequest request) {
   const Result<EmptyReply> reply = co_await CallServer(call, server, "truncate", request);
   co_return reply.status();
@@ -63,7 +60,9 @@ Task<> SizeWatcher::Stream::HandleNotice(SizeNotice notice) {
 Task<Status> AnnounceTruncate(Call& call, Revision revision, std::uint64_t size) {
   TaskGroup announcements(call.loop());
   const std::vector<ServerId>& servers = call.layout().servers;
-  for (std::size_t index = 0; index < std::min(kAnnouncementCount, servers.size()); ++index) {
+  // A watcher may have missed as many servers as its size query.
+  const std::size_t count = call.servers().GetSettings().parity_count + 1U;
+  for (std::size_t index = 0; index < std::min(count, servers.size()); ++index) {
     announcements.Spawn(AnnounceTruncateTo(call, servers[index], {call.file(), revision, size}));
   }
   co_return co_await announcements.Wait();

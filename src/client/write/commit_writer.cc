@@ -58,7 +58,7 @@ bool CommitWriter::ChooseTargets() {
   const ClusterDomains domains(view);
   request_.domain_revision = call_.GetPlacement().revision();
   std::vector<ServerId> candidates = selector_.ListPreferred({});
-  std::size_t missing_count = kCommitDomainCount;
+  std::size_t missing_count = view.settings.GetCommitDomainCount();
   const auto occupy_domain = [&](ServerId server) {
     if (view.FindServer(server) == nullptr) request_.domain_revision = -1;
     const DomainId domain = domains.GetDomain(server);
@@ -90,7 +90,7 @@ Task<Status> CommitWriter::ChooseMarkTargets() {
   const Placement placement = call_.GetPlacement();
   request_.domain_revision = placement.revision();
   const ServerId home = request_.marks.back().home;
-  while (targets_.size() < (call_.has_parity() ? 2U : 1U)) {
+  while (targets_.size() < call_.GetParityCount() + 1) {
     const std::vector<ServerId> excluded = placement.ExpandToDomains(targets_);
     const std::vector<ServerId> preferred = selector_.ListPreferred(excluded);
     ServerId target =

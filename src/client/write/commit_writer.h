@@ -14,9 +14,10 @@ inline bool HaveSameIncarnation(const ServerPosition& first, const ServerPositio
          GetIncarnation(first.position) == GetIncarnation(second.position);
 }
 
-// Makes a commit record durable in kCommitDomainCount failure domains, on responsive servers of the
-// file that are not slow. With fewer such domains, the marks go to two (without parity, to one),
-// and those servers and all that the record names publish their positions themselves.
+// Makes a commit record durable in ClusterSettings::GetCommitDomainCount failure domains, on
+// responsive servers of the file that are not slow. With fewer such domains, the marks go to one
+// more than the rows of parity, and those servers and all that the record names publish their
+// positions themselves.
 class CommitWriter {
  public:
   explicit CommitWriter(Call& call) : call_(call), selector_(call) {}

@@ -13,10 +13,10 @@ Status CheckCredit(WriteSlice& slice, PendingGroup& group) {
   if (!slice.is_durable) return {kRetryError, "the credit precedes the data's acknowledgements"};
   // A handoff or a change of the domains may have made the plan invalid (I19).
   const Placement& placement = slice.call.GetPlacement();
-  if (!group.IsDispersed(placement) ||
-      placement.ExcludeDomains({group.holder}, group.ListMemberServers()).empty()) {
-    return MakeError(kRetryError, "holder={} shares a domain with a member", group.holder);
-  }
+  const std::vector<ServerId> holders =
+      placement.ExcludeDomains(group.ListHolders(), group.ListMemberServers());
+  if (!group.IsDispersed(placement) || placement.CountDomains(holders) < group.rows.size())
+    return {kRetryError, "two parts of the group share a domain"};
   group.domain_revision = placement.revision();
   return {};
 }
@@ -36,7 +36,7 @@ Task<bool> TryWriteParityEarly(WriteSlice& slice, PendingGroup& group, TimePoint
   co_await slice.became_durable.WaitUntil(request_time);
   if (slice.is_durable) co_return false;
   const StagingLimiter::Charge charge =
-      slice.ChargeStaging(group.holder, StagingLimiter::Role::kHolder);
+      slice.ChargeStaging(group.rows[0].holder, StagingLimiter::Role::kHolder);
   group.check_credit = [&] { return CheckCredit(slice, group); };
   const ScopeExit remove_check([&] { group.check_credit = nullptr; });
   const Status status = co_await TryWriteParity(slice, group);

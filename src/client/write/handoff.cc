@@ -21,7 +21,7 @@ ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
   if (fragment.group != nullptr) {
     occupied = fragment.group->ListMemberServers();
     std::erase(occupied, home);
-    occupied.push_back(fragment.group->holder);
+    std::ranges::copy(fragment.group->ListHolders(), std::back_inserter(occupied));
   }
   const std::vector<ServerId> outside = placement.ExcludeDomains(candidates, std::move(occupied));
   return ChooseServer(call, outside.empty() ? candidates : outside);
@@ -140,7 +140,7 @@ Task<Status> WriteForActingOwner(WriteSlice& slice, std::span<PendingFragment> f
 
 Task<Status> WriteShare(WriteSlice& slice, PendingShare& share) {
   Call& call = slice.call;
-  const std::size_t min_server_count = call.has_parity() ? 3 : 2;
+  const std::size_t min_server_count = call.GetParityCount() + 2;
   const bool allows_bypass =
       call.options().avoids_stragglers && call.layout().servers.size() >= min_server_count;
   Status status = co_await WriteShareToHome(slice, share, allows_bypass);

@@ -41,7 +41,7 @@ Task<Status> ResendFragment(WriteSlice& slice, PendingFragment& fragment) {
 
 // The staging limit of a holder also bounds the slices that wait for their commit records.
 StagingLimiter::Charge ChargeHolder(const WriteSlice& slice) {
-  return slice.ChargeStaging(slice.groups.empty() ? kNoServer : slice.groups[0].holder,
+  return slice.ChargeStaging(slice.groups.empty() ? kNoServer : slice.groups[0].rows[0].holder,
                              StagingLimiter::Role::kHolder);
 }
 

@@ -61,7 +61,7 @@ class StagingLimiter {
 
  public:
   // Parity has accounts of its own: it can move to another holder, unlike data that waits for a
-  // home.
+  // home. A group is charged to the holder of its first row.
   enum class Role : std::uint8_t { kHome, kHolder };
   using AccountId = std::pair<ServerId, Role>;
 

@@ -32,7 +32,8 @@ std::vector<PendingFragment*> ListFragments(WriteSlice& slice) {
 // It runs in the call of its oldest write, and uses the fragments of all.
 class WriteBatcher::SharedRequest {
  public:
-  explicit SharedRequest(EventLoop& loop) : ended_(loop) {}
+  SharedRequest(EventLoop& loop, std::size_t parity_count)
+      : group({}, parity_count), ended_(loop) {}
 
   void AddWrite(WriteSlice& slice) {
     if (oldest_ == nullptr || slice.start_time < oldest_->start_time) oldest_ = &slice;
@@ -63,8 +64,9 @@ class WriteBatcher::SharedRequest {
   Task<Status> Protect(WriteSlice& slice, PendingFragment& fragment) {
     const bool is_protected = co_await Wait();
     if (is_protected) co_return Status();
-    PendingGroup mirror{.fragments = {&fragment}, .was_sent = group.was_sent};
-    mirror.FinishParity();
+    PendingGroup mirror({&fragment}, group.rows.size());
+    mirror.was_sent = group.was_sent;
+    mirror.ComputeParity();
     const StagingLimiter::Charge charge =
         slice.ChargeStaging(kNoServer, StagingLimiter::Role::kHolder);
     co_return co_await WriteParity(slice, mirror);
@@ -150,7 +152,8 @@ bool WriteBatcher::IsSmall(WriteSlice& slice) {
   std::size_t fragment_count = 0;
   for (const PendingShare& share : slice.shares) fragment_count += share.fragments.size();
   return fragment_count <= kMaxSmallFragmentCount &&
-         fragment_count + 1 < slice.call.GetPlacement().CountDomains(slice.call.layout().servers);
+         fragment_count + slice.call.GetParityCount() <
+             slice.call.GetPlacement().CountDomains(slice.call.layout().servers);
 }
 
 void WriteBatcher::MoveEntry(Entry& entry, std::list<Entry*>& list) {
@@ -186,7 +189,7 @@ void WriteBatcher::StartBatch(FileQueue& queue) {
   queue.timer.Cancel();
   const std::vector<Entry*> entries(queue.waiting.begin(), queue.waiting.end());
   if (entries.empty()) return;
-  const auto request = std::make_shared<SharedRequest>(loop_);
+  const auto request = std::make_shared<SharedRequest>(loop_, /*parity_count=*/0);
   FileState state;
   for (Entry* entry : entries) {
     MoveEntry(*entry, queue.others);
@@ -226,18 +229,17 @@ std::vector<std::shared_ptr<WriteBatcher::SharedRequest>> WriteBatcher::StartGro
     const DomainId home = placement.GetDomain(stored.fragment.home);
     const DomainId location = stored.delegate ? placement.GetDomain(stored.delegate->server) : home;
     const std::size_t index = packer.AddMember(home, location, home == location ? 1 : 2);
-    if (index == requests.size()) requests.push_back(std::make_shared<SharedRequest>(loop_));
+    if (index == requests.size())
+      requests.push_back(std::make_shared<SharedRequest>(loop_, call.GetParityCount()));
     requests[index]->group.fragments.push_back(member.fragment);
     requests[index]->AddWrite(member.entry->slice_);
     member.entry->parity_requests_[member.fragment_index] = requests[index];
   }
   for (const auto& request : requests) {
     PendingGroup& group = request->group;
-    for (const PendingFragment* fragment : group.fragments) group.AddToParity(*fragment);
-    group.FinishParity();
+    group.ComputeParity();
     group.domain_revision = placement.revision();
-    group.holder =
-        ChooseServer(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
+    group.ChooseHolders(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
     request->Start(request->WriteGroup());
   }
   return requests;

@@ -30,7 +30,7 @@ Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group,
   }
   if (!slice.is_durable) co_await slice.became_durable.Wait();
   const StagingLimiter::Charge charge =
-      slice.ChargeStaging(group.holder, StagingLimiter::Role::kHolder);
+      slice.ChargeStaging(group.rows[0].holder, StagingLimiter::Role::kHolder);
   co_return co_await WriteParity(slice, group);
 }
 

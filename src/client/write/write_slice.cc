@@ -9,6 +9,7 @@
 #include "client/scattered_bytes.h"
 #include "client/write/group_planner.h"
 #include "protocol/commit_messages.h"
+#include "protocol/parity_code.h"
 
 namespace stripeflow::client {
 namespace {
@@ -18,10 +19,11 @@ constexpr std::uint64_t kMinStreamedSliceSize = 4 * kMiB;
 constexpr std::size_t kPrivateCopySize = 16 * kKiB;
 
 // Does the work of Seal and AddToParity on small private copies, and writes the staging copy past
-// the cache. `parity` is empty, or at least as long as the fragment.
-void SealStreaming(PendingFragment& fragment, MutableByteView parity) {
+// the cache. With a `group`, the fragment is its member at `member_index`.
+void SealStreaming(PendingFragment& fragment, PendingGroup* group, std::size_t member_index) {
   alignas(64) std::array<std::byte, kPrivateCopySize> storage;
   std::uint32_t crc = 0;
+  std::size_t sealed_size = 0;
   ZipScattered(fragment.buffers, fragment.staging, [&](ByteView source, MutableByteView target) {
     for (std::size_t offset = 0; offset < source.size(); offset += storage.size()) {
       const std::span copy =
@@ -29,9 +31,8 @@ void SealStreaming(PendingFragment& fragment, MutableByteView parity) {
       std::memcpy(copy.data(), &source[offset], copy.size());
       CopyStreaming(&target[offset], copy.data(), copy.size(), std::memcpy);
       crc = ComputeCrc32c(copy, crc);
-      if (parity.empty()) continue;
-      XorInto(parity, copy);
-      parity = parity.subspan(copy.size());
+      if (group != nullptr) group->AddToParity(member_index, sealed_size, copy);
+      sealed_size += copy.size();
     }
   });
   fragment.buffers.assign(fragment.staging.begin(), fragment.staging.end());
@@ -39,14 +40,12 @@ void SealStreaming(PendingFragment& fragment, MutableByteView parity) {
 }
 
 void SealGroup(PendingGroup& group, bool is_streamed) {
-  for (PendingFragment* fragment : group.fragments) {
+  for (std::size_t index = 0; index < group.fragments.size(); ++index) {
     if (is_streamed && group.fragments.size() > 1) {
-      group.parity.resize(
-          std::max<std::size_t>(group.parity.size(), fragment->member.fragment.GetSize()));
-      SealStreaming(*fragment, group.parity);
+      SealStreaming(*group.fragments[index], &group, index);
     } else {
-      fragment->Seal();
-      group.AddToParity(*fragment);
+      group.fragments[index]->Seal();
+      group.AddToParity(index);
     }
   }
   group.FinishParity();
@@ -68,14 +67,72 @@ void PendingFragment::AppendPositions(std::vector<ServerPosition>& positions) co
   if (member.delegate) positions.push_back({member.delegate->server, delegate_position});
 }
 
-void PendingGroup::AddToParity(const PendingFragment& fragment) {
+void PendingGroup::AddToParity(std::size_t member_index, std::size_t offset, ByteView data) {
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    ByteVector& parity = rows[row].parity;
+    if (offset == 0)
+      parity.resize(
+          std::max<std::size_t>(parity.size(), fragments[member_index]->member.fragment.GetSize()));
+    AddToParityRow(std::span(parity).subspan(offset), row, member_index, data);
+  }
+}
+
+void PendingGroup::AddToParity(std::size_t member_index) {
   if (fragments.size() == 1) return;
-  parity.resize(std::max<std::size_t>(parity.size(), fragment.member.fragment.GetSize()));
-  XorScatteredInto(parity, fragment.buffers);
+  for (std::size_t offset = 0; const ByteView buffer : fragments[member_index]->buffers) {
+    AddToParity(member_index, offset, buffer);
+    offset += buffer.size();
+  }
 }
 
 void PendingGroup::FinishParity() {
-  crc = fragments.size() == 1 ? fragments[0]->member.fragment.crc : ComputeCrc32c(parity);
+  for (PendingRow& row : rows)
+    row.crc = fragments.size() == 1 ? fragments[0]->member.fragment.crc : ComputeCrc32c(row.parity);
+}
+
+void PendingGroup::ComputeParity() {
+  for (std::size_t index = 0; index < fragments.size(); ++index) AddToParity(index);
+  FinishParity();
+}
+
+void PendingGroup::ChooseHolders(Call& call, std::vector<ServerId> candidates) {
+  std::size_t remaining_count = rows.size();
+  const auto occupy_domain = [&](ServerId holder) {
+    if (--remaining_count != 0)
+      candidates = call.GetPlacement().ExcludeDomains(std::move(candidates), {holder});
+  };
+  for (const PendingRow& row : rows) {
+    if (row.position) occupy_domain(row.holder);
+  }
+  for (PendingRow& row : rows) {
+    if (row.position) continue;
+    if (std::ranges::find(candidates, row.holder) != candidates.end()) {
+      occupy_domain(row.holder);
+    } else {
+      row.holder = kNoServer;
+    }
+  }
+  for (PendingRow& row : rows) {
+    if (row.holder != kNoServer || candidates.empty()) continue;
+    row.holder = ChooseServer(call, candidates);
+    occupy_domain(row.holder);
+  }
+}
+
+std::vector<ServerId> PendingGroup::ListHolders() const {
+  std::vector<ServerId> holders;
+  for (const PendingRow& row : rows) {
+    if (row.holder != kNoServer) holders.push_back(row.holder);
+  }
+  return holders;
+}
+
+void PendingGroup::AbandonRows() {
+  id.reset();
+  for (PendingRow& row : rows) {
+    row.was_sent = false;
+    row.position.reset();
+  }
 }
 
 std::vector<ServerId> PendingGroup::ListMemberServers() const {
@@ -128,20 +185,22 @@ void WriteSlice::PlanParity() {
   }
   const std::uint64_t plan_id = call.loop().GenerateRandom();
   const auto plan = PlanGroups(shapes, GetMaxMemberCount(call, preferred), plan_id);
-  groups.resize(plan.size());
+  groups.reserve(plan.size());
   for (std::size_t group_index = 0; group_index < plan.size(); ++group_index) {
-    PendingGroup& group = groups[group_index];
+    PendingGroup& group =
+        groups.emplace_back(std::vector<PendingFragment*>(), call.GetParityCount());
     for (const FragmentIndex& index : plan[group_index]) {
       group.fragments.push_back(&shares[index.share_index].fragments[index.row_index]);
     }
-    group.holder =
-        ChooseServer(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
+    group.ChooseHolders(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
     const PlannedGroup planned{plan_id + group_index, group.fragments.front()->member.fragment.home,
                                static_cast<std::uint8_t>(group.fragments.size())};
     for (PendingFragment* fragment : group.fragments) {
       fragment->group = &group;
       fragment->member.fragment.planned_group = planned;
-      fragment->member.fragment.holder_hint = group.holder;
+      fragment->member.fragment.holder_hint = group.rows[0].holder;
+      if (group.rows.size() > 1)
+        fragment->member.fragment.second_holder_hint = group.rows[1].holder;
     }
   }
 }
@@ -151,7 +210,8 @@ Task<> WriteSlice::ReserveStaging() {
   std::vector<StagingLimiter::AccountId> accounts;
   accounts.reserve(shares.size() + groups.size() + 1);
   for (const PendingShare& share : shares) accounts.emplace_back(share.home, Role::kHome);
-  for (const PendingGroup& group : groups) accounts.emplace_back(group.holder, Role::kHolder);
+  for (const PendingGroup& group : groups)
+    accounts.emplace_back(group.rows[0].holder, Role::kHolder);
   // Stands for holders that are chosen later.
   if (groups.empty()) accounts.emplace_back(kNoServer, Role::kHolder);
   co_await call.engine().write_staging.WaitForCapacity(std::move(accounts));
@@ -176,7 +236,7 @@ void WriteSlice::Seal() {
   } else {
     executor.Run(shares.size(), [&](std::size_t index) {
       for (PendingFragment& fragment : shares[index].fragments) {
-        is_streamed ? SealStreaming(fragment, {}) : fragment.Seal();
+        is_streamed ? SealStreaming(fragment, nullptr, 0) : fragment.Seal();
       }
     });
   }

@@ -20,31 +20,56 @@ struct PendingFragment {
   // The descriptor, and where it was last acknowledged.
   GroupMember member;
   LogPosition delegate_position = 0;  // Only with `member.delegate`.
-  // Once its parity is acknowledged: the positions of the holder and of all members.
+  // Once its parity is acknowledged: the positions of the holders and of all members.
   std::shared_ptr<const std::vector<ServerPosition>> group_positions;
   std::vector<ByteView> buffers;  // They never change after Seal.
   std::vector<MutableByteView> staging;
   PendingGroup* group = nullptr;  // Null without parity, and in a batched write.
 };
 
+// One record of a group. See parity_code.h.
+struct PendingRow {
+  ServerId holder = kNoServer;  // The planned one, until it is replaced.
+  ByteVector parity;  // Empty for a group of one, which is sent from the fragment's buffers.
+  std::uint32_t crc = 0;
+  // These two refer to the group's current `id`.
+  bool was_sent = false;
+  std::optional<LogPosition> position;  // Set by the holder's acknowledgement.
+};
+
 struct PendingGroup {
-  // XORs a member into `parity`.
-  void AddToParity(const PendingFragment& fragment);
-  // Sets `crc`, once every member has its checksum and is in the parity.
+  PendingGroup(std::vector<PendingFragment*> fragments, std::size_t parity_count)
+      : fragments(std::move(fragments)), rows(parity_count) {}
+
+  // Adds `data`, which starts at `offset` in the member at `member_index`, to every row. The part
+  // with offset 0 comes first.
+  void AddToParity(std::size_t member_index, std::size_t offset, ByteView data);
+  // Adds that whole member.
+  void AddToParity(std::size_t member_index);
+  // Sets the checksums, once every member has its own and is in the parity.
   void FinishParity();
+  // Both of the above, for sealed members.
+  void ComputeParity();
+  // Gives each unacknowledged row one of `candidates`, in a domain of its own, or kNoServer if they
+  // are too few. A row keeps its holder if that is a candidate.
+  void ChooseHolders(Call& call, std::vector<ServerId> candidates);
+  // Without kNoServer.
+  std::vector<ServerId> ListHolders() const;
+  // Makes the next attempt send all rows, under a new id.
+  void AbandonRows();
   // The homes and delegates, with duplicates.
   std::vector<ServerId> ListMemberServers() const;
   // Whether no two members share a domain.
   bool IsDispersed(const Placement& placement) const;
 
   std::vector<PendingFragment*> fragments;
-  bool was_sent = false;
-  bool is_pinned = false;       // See PinRequest.
-  ServerId holder = kNoServer;  // The planned one.
-  ByteVector parity;  // Empty for a group of one, which is sent from the fragment's buffers.
-  std::uint32_t crc = 0;
-  Revision domain_revision = 0;  // Of the placement that chose `holder`.
-  // Optional. Called when the holder's credit arrives; an error returns that credit unused.
+  std::vector<PendingRow> rows;
+  std::optional<GroupId> id;     // Set when its first row is sent.
+  bool was_sent = false;         // Any row, under any id.
+  bool is_resent = false;        // `was_sent` before the first row of `id`.
+  bool is_pinned = false;        // See PinRequest.
+  Revision domain_revision = 0;  // Of the placement that chose the holders.
+  // Optional. Called when a holder's credit arrives; an error returns that credit unused.
   Function<Status()> check_credit;
 };
 
