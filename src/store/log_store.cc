@@ -194,6 +194,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
                                              std::move(request.on_commit));
     append.priority = request.priority;
     append.follows_queued_data = request.follows_queued_data;
+    append.max_commit_delay = request.max_commit_delay;
     TrackAppend(append.ticket);
     if (Status status = ValidateAppend(append); !status.ok()) {
       return RejectAppend(std::move(append.ticket), std::move(status));

@@ -58,6 +58,7 @@ class FlowScheduler {
   void CancelFlow(Flow& flow);
   void RemoveSession(const Session& session);
 
+  std::uint64_t active_count() const { return counters_.active_count; }
   std::uint32_t ring_depth() const { return ring_depth_; }
   // It sets no limit unless the flows report their disk transfers to it.
   BacklogLimiter& backlog() { return backlog_; }

@@ -6,6 +6,12 @@
 namespace stripeflow {
 namespace {
 
+// See GetMaxCommitDelay and journal/cpu-per-unit.md.
+constexpr std::uint64_t kMinCommitDelayFlowCount = 8;
+constexpr Duration kMaxPromptResponseTime = 4ms;
+constexpr int kCommitDelayDivisor = 4;
+constexpr Duration kMaxCommitDelay = 8ms;
+
 Status CheckPayload(const Frame& frame, std::uint64_t expected_size, std::uint32_t expected_crc) {
   if (frame.payload_size != expected_size) {
     return MakeError(EINVAL, "payload_size={} differs from the descriptor's size={}",
@@ -23,7 +29,8 @@ Status CheckPayload(const Frame& frame, std::uint64_t expected_size, std::uint32
 class WriteFlow::Chunk {
  public:
   explicit Chunk(WriteFlow& flow)
-      : reservation_(flow.resources_.scheduler, flow),
+      : credit_time(flow.resources_.context.loop.Now()),
+        reservation_(flow.resources_.scheduler, flow),
         pool_(flow.resources_.pool),
         data_(pool_->AcquireBuffer(), flow.resources_.context.chunk_size) {}
   ~Chunk() { pool_->ReleaseBuffer(data_.data()); }
@@ -35,6 +42,7 @@ class WriteFlow::Chunk {
     return reservation_.GetScheduler() ? static_cast<WriteFlow*>(&reservation_.flow()) : nullptr;
   }
 
+  const TimePoint credit_time;
   std::optional<FragmentKey> key;  // Nullopt for parity.
   Extent range;                    // Of a fragment.
   std::uint64_t session_id = 0;
@@ -58,6 +66,7 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
       open_time_(resources.context.loop.Now()),
       is_parity_(request.is_parity),
       uses_version_(!request.is_parity && !request.has_version),
+      is_single_chunk_(request.chunk_count == 1),
       end_offset_(uses_version_ ? request.end_offset : 0),
       mark_(request.mark),
       write_time_ns_(request.write_time_ns),
@@ -168,6 +177,16 @@ Result<Record> WriteFlow::MakeParityRecord(ParityData message, const Frame& fram
   return PutGroup{file_, std::move(group)};
 }
 
+// A client that is slow to use its credit is limited by its CPU or link, not by this commit. Its
+// chunk can then wait for those of other flows, since a commit costs more CPU time than a chunk.
+Duration WriteFlow::GetMaxCommitDelay(const Chunk& chunk) const {
+  if (!is_single_chunk_ || resources_.scheduler.active_count() < kMinCommitDelayFlowCount)
+    return {};
+  const Duration excess =
+      resources_.context.loop.Now() - chunk.credit_time - kMaxPromptResponseTime;
+  return std::clamp<Duration>(excess / kCommitDelayDivisor, {}, kMaxCommitDelay);
+}
+
 void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
   const ServerContext& context = resources_.context;
   const ByteView data = chunk->data();
@@ -184,8 +203,10 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
   auto on_commit = [chunk](Result<Commit> commit) {
     if (WriteFlow* flow = chunk->GetFlow()) flow->OnChunkCommit(*chunk, commit);
   };
+  const Duration max_commit_delay = GetMaxCommitDelay(*chunk);
   context.store.Append({.record = std::move(record),
                         .data = {data, std::move(chunk)},
+                        .max_commit_delay = max_commit_delay,
                         .on_commit = std::move(on_commit)});
 }
 

@@ -51,6 +51,7 @@ class WriteFlow final : public Flow {
   Result<Record> MakeRecord(const Frame& frame) const;
   Result<Record> MakeFragmentRecord(Fragment fragment, const Frame& frame) const;
   Result<Record> MakeParityRecord(ParityData message, const Frame& frame) const;
+  Duration GetMaxCommitDelay(const Chunk& chunk) const;
   void AppendChunk(Record record, std::shared_ptr<Chunk> chunk);
   void OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit);
   bool has_mark() const { return mark_ || write_time_ns_ > 0; }
@@ -65,6 +66,7 @@ class WriteFlow final : public Flow {
   const TimePoint open_time_;
   const bool is_parity_;
   const bool uses_version_;
+  const bool is_single_chunk_;
   const std::uint64_t end_offset_;  // See VersionRequest.
   // Both are reset once they are appended.
   std::optional<SizeMark> mark_;

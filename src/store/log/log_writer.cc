@@ -47,6 +47,12 @@ std::size_t LogWriter::GetMaxRecordSize() const {
 }
 
 void LogWriter::Append(PendingAppend append) {
+  if (const TimePoint end_time = loop_.Now() + append.max_commit_delay;
+      end_time < delay_end_time_) {
+    delay_end_time_ = end_time;
+    delay_timer_.Cancel();
+    if (append.max_commit_delay > 0s) delay_timer_.StartAt(end_time, [this] { Resume(); });
+  }
   queue_.Push(std::move(append));
   backlog_.AddRecord(loop_.Now());
   Resume();
@@ -73,16 +79,19 @@ bool LogWriter::CanWrite(std::size_t max_write_count) const {
 }
 
 bool LogWriter::ShouldWriteEarly() const {
-  // While a write keeps a fast disk busy, a small second one would only cost CPU time.
-  const std::size_t min_size = write_count_ > 0 && scheduler_.IsWritingFast()
-                                   ? scheduler_.GetBatchSize()
-                                   : scheduler_.GetEarlyWriteSize();
+  // While a write keeps a fast disk busy, a small second one would only cost CPU time. So would
+  // one for records that can wait.
+  const std::size_t min_size =
+      (write_count_ > 0 && scheduler_.IsWritingFast()) || delay_timer_.is_pending()
+          ? scheduler_.GetBatchSize()
+          : scheduler_.GetEarlyWriteSize();
   return CanWrite(kMaxEarlyWriteCount) && queue_.size() >= min_size &&
          (scheduler_.ShouldOverlapCommits() || (committing_count_ == 0 && !IsCommitFull()));
 }
 
 void LogWriter::StartCommitIfDue() {
   if (committing_count_ != 0 || (unflushed_.empty() && queue_.empty())) return;
+  if (delay_timer_.is_pending() && !IsCommitFull()) return;
   const TimePoint due_time = scheduler_.GetCommitTime(backlog_);
   if (loop_.Now() < due_time && !IsCommitFull()) {
     if (!commit_timer_.is_pending()) commit_timer_.StartAt(due_time, [this] { Resume(); });
@@ -94,6 +103,8 @@ void LogWriter::StartCommitIfDue() {
   committing_count_ = unflushed_.size();
   uncommitted_size_ = 0;
   backlog_ = {};
+  delay_timer_.Cancel();
+  if (queue_.empty()) delay_end_time_ = TimePoint::max();
 }
 
 void LogWriter::WriteNextBatch(bool starts_commit) {

@@ -106,6 +106,9 @@ class LogWriter {
   CommitBacklog backlog_;
   std::uint64_t unmeasured_size_ = 0;
   Timer commit_timer_;
+  // The earliest end of a `max_commit_delay` among the records that are in no commit yet.
+  TimePoint delay_end_time_ = TimePoint::max();
+  Timer delay_timer_{loop_};
   // Zeros are being written where the next batch starts, so it must wait.
   bool is_filling_ = false;
   bool is_flushing_ = false;

@@ -26,6 +26,33 @@ TEST(LogWriterTest, ContinuesAfterASlowCommitThatCoveredLaterBatches) {
   }
 }
 
+TEST(LogWriterTest, RecordsWaitForOthersUntilTheEarliestEndOfTheirDelays) {
+  SimulatedStore server;
+  server.options = kLargeSegmentOptions;
+  server.drive.options() = {.max_latency = 1ms};
+  ASSERT_OK(server.Restart());
+  FileId file = 0;
+  // The records arrive 10 ms apart. Returns the time until all have committed, in one batch.
+  const auto measure_commit_time = [&](const std::vector<Duration>& delays) {
+    const TimePoint start_time = server.loop().Now();
+    std::vector<LogPosition> positions;
+    for (const Duration delay : delays) {
+      AppendRequest request = MakeRequest(MakeChunks(++file, /*count=*/1)[0]);
+      request.max_commit_delay = delay;
+      request.on_commit = [&](Result<Commit> commit) { positions.push_back(commit->position); };
+      server.store->Append(std::move(request));
+      server.simulator.RunFor(10ms);
+    }
+    EXPECT_TRUE(server.simulator.RunUntil([&] { return positions.size() == delays.size(); }));
+    EXPECT_EQ(positions.front(), positions.back());
+    return (server.loop().Now() - start_time) / 100ms * 100ms;
+  };
+  EXPECT_EQ(measure_commit_time({300ms, 900ms, 900ms}), 300ms);
+  EXPECT_EQ(measure_commit_time({900ms, 200ms}), 200ms);
+  EXPECT_EQ(measure_commit_time({900ms, 900ms, 0ms}), 0ms);
+  EXPECT_EQ(measure_commit_time({100ms}), 100ms);
+}
+
 TEST(LogWriterTest, LargeBatchesOfSmallRecordsStayWithinTheBufferLimitOfAWrite) {
   SimulatedStore server;
   server.options = kLargeSegmentOptions;
