@@ -174,6 +174,8 @@ Status CreateLocalLayout(const ClusterDirectory& directory, LocalLayout layout,
                       GetServerCount(layout, kDefaultServerCount));
   SF_RETURN_IF_ERROR(CheckDomainCount(layout, server_count));
   SF_RETURN_IF_ERROR(layout.settings.Resolve(server_count));
+  if (layout.domain_count == 2U && layout.settings.meta.at("redundancy") == "parity2")
+    return MakeError(EINVAL, "--redundancy parity2 needs 3 --failure-domains, not 2");
   SF_ASSIGN_OR_RETURN(
       const MetadataAddresses addresses,
       ReserveAddresses(ports, layout.etcd_count.value_or(1), layout.meta_count.value_or(1)));

@@ -5,9 +5,6 @@
 // The last record of a write. See specs/commit_records.pml.
 namespace stripeflow {
 
-// A commit record goes to this many failure domains. One of them may be rolled back while another
-// is absent, and the third still has the record.
-inline constexpr std::size_t kCommitDomainCount = 3;
 // One for each home, and a second one for the home of a write's last byte.
 inline constexpr std::size_t kMaxMarkCount = kMaxServerSetSize + 1;
 // A server is named once for each of its incarnations.
@@ -38,7 +35,7 @@ struct CommitRequest {
   Revision domain_revision = 0;           // See Placement::revision. Only with `dependencies`.
   std::int64_t write_time_ns = 0;         // By the writer's clock. Logged with the marks, unless 0.
   std::vector<ServerPosition> positions;  // At most kMaxCommitPositionCount.
-  // For a record in fewer than kCommitDomainCount domains: the reply waits until the receiver has
+  // For a record in fewer domains than GetCommitDomainCount: the reply waits until the receiver has
   // published its own log position.
   bool awaits_publication = false;
   SF_FIELDS(file, marks, dependencies, domain_revision, write_time_ns, positions,

@@ -263,7 +263,7 @@ TEST(CommitRecordSpreadTest, TheRecordsOfAlignedWritesReachEveryServer) {
     }
   }
   EXPECT_EQ(std::reduce(record_counts.begin(), record_counts.end()),
-            kCommitDomainCount * kWriteCount);
+            ClusterSettings().GetCommitDomainCount() * kWriteCount);
   for (const int count : record_counts) EXPECT_GT(count, kWriteCount / 6);
 }
 

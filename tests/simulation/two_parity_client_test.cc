@@ -91,6 +91,53 @@ TEST_F(TwoParityClientTest, ConcurrentSmallWritesShareBothRows) {
   EXPECT_LT(ExpectBothRowsOfEachFragment(), kWriteCount);
 }
 
+TEST_F(TwoParityClientTest, WriteReplacesTwoHoldersThatAreDown) {
+  config_.has_failover = false;
+  StartWithEmptyFile();
+  GetLayoutServer(6).Kill();
+  GetLayoutServer(7).Kill();
+  for (std::uint64_t row = 0; row < 4; ++row)
+    scenario_->Write(*file_, {row * 8 * kStripeSize, 6 * kStripeSize});
+  GetLayoutServer(6).Start();
+  GetLayoutServer(7).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectBothRowsOfEachFragment();
+  ExpectFileIntact();
+}
+
+// Any two servers are two members of a group, a member and a holder, or both holders.
+TEST_F(TwoParityClientTest, ClientDecodesTheDataOfAnyTwoAbsentServers) {
+  config_.server_count = 6;
+  for (ServerId first = 0; first < config_.server_count; ++first) {
+    for (ServerId second = 0; second < first; ++second) {
+      Start(kNeverRebuilds);
+      GetServer(first).CutPower();
+      GetServer(second).CutPower();
+      ExpectAllCallsSucceed();
+      EXPECT_GT(scenario_->client(1).engine().statistics().reconstructed_byte_count, 0);
+    }
+  }
+}
+
+TEST_F(TwoParityClientTest, ReadSurvivesAnAbsentServerAndChecksumErrorsOnAnother) {
+  Start(kNeverRebuilds);
+  scenario_->FlipBitOfEachRecord(GetServer(2));
+  GetServer(5).CutPower();
+  ExpectFileIntact();
+}
+
+TEST_F(TwoParityClientTest, ReadWaitsWhileThreeServersAreAbsent) {
+  Start(kNeverRebuilds);
+  for (const ServerId id : {1, 2}) {
+    GetServer(id).CutPower();
+    WaitForFailover(id);
+  }
+  GetServer(3).CutPower();
+  ExpectReadToTimeOut();
+  GetServer(3).Start();
+  ExpectFileIntact();
+}
+
 TEST_F(TwoParityClientTest, SizeIsKnownWithoutAnyTwoServersButNotWithoutThree) {
   for (const std::uint32_t server_count : {3, 4, 5}) {
     for (ServerId first = 0; first < server_count; ++first) {
