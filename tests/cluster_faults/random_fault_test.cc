@@ -9,12 +9,12 @@ namespace stripeflow::test {
 namespace {
 
 // Runs `stripeflow <prefix> check` with its own cluster, and expects no violation.
-void ExpectCheckPasses(Arguments prefix, const Arguments& arguments) {
+void ExpectCheckPasses(Arguments prefix, const Arguments& arguments, int server_count = 4) {
   const TemporaryDirectory directory;
   const std::string cluster_path = directory.GetPath("cluster");
   prefix.insert(prefix.end(), {"check", "--new-cluster", cluster_path, "--json", "--duration=25s",
-                               "--servers=4", "--processes=4", "--file-size=4MiB",
-                               "--fault-interval=1s", "--call-interval=10ms"});
+                               "--servers=" + std::to_string(server_count), "--processes=4",
+                               "--file-size=4MiB", "--fault-interval=1s", "--call-interval=10ms"});
   prefix.insert(prefix.end(), arguments.begin(), arguments.end());
   // The check sees a process that exits, but not a report in its log.
   const nlohmann::json report =
@@ -70,6 +70,13 @@ TEST(RandomFaultTest, SequentialReadersThatArePaused) {
 
 TEST(RandomFaultTest, ShardsMove) {
   ExpectCheckPasses({}, {"--seed=11", "--faults=lose-servers,drain", "--lease-duration=2s"});
+}
+
+TEST(RandomFaultTest, TwoLostDomainsWithTwoParities) {
+  ExpectCheckPasses({},
+                    {"--seed=14", "--redundancy=parity2",
+                     "--faults=lose-two-domains,empty-two-domains", "--lease-duration=2s"},
+                    /*server_count=*/5);
 }
 
 TEST(RandomFaultTest, MigratedFiles) {

@@ -189,7 +189,8 @@ RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   // Beyond the redundancy, only the latest contents of etcd reveal a rolled-back disk.
   plan.restores_etcd =
       (random.Draw(0.1) || requires_restore) && plan.damage != Damage::kBeyondRedundancy;
-  if (requires_parity2) AddSecondParity(random, plan);
+  const bool draws_parity2 = plan.cluster.redundancy == Redundancy::kParity && random.Draw(0.2);
+  if (requires_parity2 || draws_parity2) AddSecondParity(random, plan);
   return plan;
 }
 
