@@ -22,10 +22,10 @@ struct FoundRow {
 
 struct FindGroupReply {
   std::vector<FoundRow> rows;
-  // The receiver's disk is absent or has lost records, or its process may be younger than the
-  // fragment.
-  bool may_have_lost_group = false;
-  SF_FIELDS(rows, may_have_lost_group)
+  bool lacks_records =
+      false;  // The receiver's disk is absent, or its lost records are not repaired yet.
+  bool may_have_restarted = false;  // Its process may be younger than the fragment.
+  SF_FIELDS(rows, lacks_records, may_have_restarted)
 };
 
 // From a home: which rows with the fragment `key` the receiver holds. kFencedError if

@@ -56,8 +56,8 @@ Task<> Regrouper::RegroupFiles(Revision revision) {
   const auto regroup_file = [&](const ListedFile& file) -> Task<> {
     if (IsOutdated(revision) || !Placement(view(), file.layout).has_shared_domains()) co_return;
     const std::string name = fmt::format("the regrouping of file={}", file.id);
-    co_await RetryUntilDone(context_, name,
-                            [&] { return CopyMarksToOtherDomain(context_, file.id, file.layout); });
+    co_await RetryUntilDone(
+        context_, name, [&] { return CopyMarksToOtherDomains(context_, file.id, file.layout); });
     if (file.layout.servers[0] != context_.server_id()) co_return;
     ReconcileProgress progress{.is_repair = true};
     const auto reconcile = [&] {

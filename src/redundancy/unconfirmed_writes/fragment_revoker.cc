@@ -6,7 +6,6 @@
 #include "redundancy/reconciler/fragment_window.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
-#include "redundancy/unconfirmed_writes/location_revoker.h"
 
 namespace stripeflow {
 
@@ -16,7 +15,9 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
   const FragmentKey key = entry.fragment.GetKey();
   // The reconciler frees the groups of a dead fragment before the fragment itself.
   SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
-  if (!is_live) co_return false;
+  // An acting owner no longer lists a fragment whose lone row another member's home has freed, but
+  // its cache still has it.
+  if (!is_live && !(context_.IsActing() && entry.state == FragmentState::kMissing)) co_return false;
   // Without the fence first, which would end every pass that tries to restore a lost fragment.
   FindGroupRequest request{file, key, context_.options.incarnation};
   SF_CO_ASSIGN_OR_RETURN(RowSurvey survey, co_await SurveyRows(layout, entry, request));
@@ -53,8 +54,7 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
 Task<Result<RowSurvey>> FragmentRevoker::SurveyRows(const Layout& layout,
                                                     const FragmentEntry& entry,
                                                     const FindGroupRequest& request) {
-  RowSurvey survey(Placement(context_.peers.view(), layout), context_.settings.parity_count,
-                   ListOwnServers(entry));
+  RowSurvey survey(Placement(context_.peers.view(), layout), context_.settings.parity_count, entry);
   const auto ask_server = [&](std::size_t index) -> Task<Status> {
     const ServerId server = layout.servers[index];
     SF_CO_ASSIGN_OR_RETURN(const FindGroupReply reply,

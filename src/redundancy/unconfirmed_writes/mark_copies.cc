@@ -32,7 +32,8 @@ Task<Status> SendToOtherDomains(RedundancyContext& context, FileId file, const L
   co_return Status();
 }
 
-Task<Status> CopyMarksToOtherDomain(RedundancyContext& context, FileId file, const Layout& layout) {
+Task<Status> CopyMarksToOtherDomains(RedundancyContext& context, FileId file,
+                                     const Layout& layout) {
   if (context.IsActing()) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context.store.GetFileState(file));
   if (state.marks.empty() && state.damage_marks.empty()) co_return Status();

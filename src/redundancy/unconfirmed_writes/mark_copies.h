@@ -13,6 +13,6 @@ Task<Status> SendToOtherDomains(RedundancyContext& context, FileId file, const L
                                 FileState state);
 
 // The same for this disk's size marks and damage marks.
-Task<Status> CopyMarksToOtherDomain(RedundancyContext& context, FileId file, const Layout& layout);
+Task<Status> CopyMarksToOtherDomains(RedundancyContext& context, FileId file, const Layout& layout);
 
 }  // namespace stripeflow

@@ -40,9 +40,9 @@ Task<Result<FindGroupReply>> MirrorService::HandleFindGroup(FindGroupRequest req
     ++fence_count_;
     co_await context_.store.WaitForPendingAppends();
   }
-  FindGroupReply reply{.may_have_lost_group = context_.HasAbsentDisk() ||
-                                              context_.HasLostRecordsOf(request.file) ||
-                                              !start_versions_.IsIssuedAfterStart(request.key)};
+  FindGroupReply reply{
+      .lacks_records = context_.HasAbsentDisk() || context_.HasLostRecordsOf(request.file),
+      .may_have_restarted = !start_versions_.IsIssuedAfterStart(request.key)};
   if (!context_.IsActing()) {
     SF_CO_ASSIGN_OR_RETURN(const auto groups,
                            co_await FindGroups(context_.store, request.file, request.key));

@@ -95,8 +95,7 @@ Task<Status> ReadProtector::RevokeOrExpose(FileId file, const Layout& layout,
 Task<Status> ReadProtector::FindGroup(FileId file, const Layout& layout,
                                       const FragmentEntry& entry) {
   const Fragment& fragment = entry.fragment;
-  RowSurvey survey(Placement(context_.peers.view(), layout), context_.settings.parity_count,
-                   ListOwnServers(entry));
+  RowSurvey survey(Placement(context_.peers.view(), layout), context_.settings.parity_count, entry);
   const FindGroupRequest request{file, fragment.GetKey(), context_.options.incarnation};
   const Function<Task<Status>(ServerId)> ask_holder = [&](ServerId holder) -> Task<Status> {
     SF_CO_ASSIGN_OR_RETURN(const FindGroupReply reply,

@@ -3,12 +3,21 @@
 #include <algorithm>
 
 #include "protocol/parity_code.h"
+#include "redundancy/unconfirmed_writes/location_revoker.h"
 
 namespace stripeflow {
 
+RowSurvey::RowSurvey(Placement placement, std::size_t parity_count, const FragmentEntry& entry)
+    : placement_(std::move(placement)),
+      parity_count_(parity_count),
+      own_servers_(ListOwnServers(entry)),
+      is_missing_(entry.state == FragmentState::kMissing) {}
+
 void RowSurvey::AddReply(ServerId server, const FindGroupReply& reply) {
   for (const FoundRow& found : reply.rows) rows_.push_back({server, found});
-  if (reply.may_have_lost_group) lossy_servers_.push_back(server);
+  if (reply.lacks_records) lacking_servers_.push_back(server);
+  if (reply.lacks_records || (reply.may_have_restarted && !is_missing_))
+    suspect_servers_.push_back(server);
 }
 
 bool RowSurvey::HasWholeGroup() const {
@@ -17,17 +26,21 @@ bool RowSurvey::HasWholeGroup() const {
   });
 }
 
+// A restart cannot hide the other row of a lone one. The start has detected any loss (I11), and its
+// repair has replaced the group or added a placeholder. A missing fragment has had a row too.
 bool RowSurvey::MayHaveBeenProtected() const {
-  const std::vector<ServerId> lossy_holders =
-      placement_.ExcludeDomains(lossy_servers_, own_servers_);
+  const std::vector<ServerId> lacking_holders =
+      placement_.ExcludeDomains(lacking_servers_, own_servers_);
   const auto may_have_been_whole = [&](const Row& row) {
     // The domains may have changed since the rows were placed, so each holder counts.
     return row.found.has_single_member ||
            ListHolders(row).size() +
-                   placement_.ExcludeDomains(lossy_holders, row.found.member_servers).size() >=
+                   placement_.ExcludeDomains(lacking_holders, row.found.member_servers).size() >=
                parity_count_;
   };
-  return placement_.CountDomains(lossy_holders) >= parity_count_ ||
+  const std::vector<ServerId> suspect_holders =
+      rows_.empty() ? placement_.ExcludeDomains(suspect_servers_, own_servers_) : lacking_holders;
+  return placement_.CountDomains(suspect_holders) >= parity_count_ ||
          std::ranges::any_of(rows_, may_have_been_whole);
 }
 

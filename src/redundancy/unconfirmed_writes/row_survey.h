@@ -17,11 +17,7 @@ class RowSurvey {
     FoundRow found;
   };
 
-  // `own_servers` are the fragment's home and delegate, whose domains hold no row of it.
-  RowSurvey(Placement placement, std::size_t parity_count, std::vector<ServerId> own_servers)
-      : placement_(std::move(placement)),
-        parity_count_(parity_count),
-        own_servers_(std::move(own_servers)) {}
+  RowSurvey(Placement placement, std::size_t parity_count, const FragmentEntry& entry);
 
   // Call it at most once for each `server`.
   void AddReply(ServerId server, const FindGroupReply& reply);
@@ -37,9 +33,11 @@ class RowSurvey {
 
   Placement placement_;
   std::size_t parity_count_;
-  std::vector<ServerId> own_servers_;
+  std::vector<ServerId> own_servers_;  // Their domains hold no row of the fragment.
+  bool is_missing_;
   std::vector<Row> rows_;
-  std::vector<ServerId> lossy_servers_;
+  std::vector<ServerId> lacking_servers_;
+  std::vector<ServerId> suspect_servers_;  // Also those that may have lost a row in the past.
 };
 
 }  // namespace stripeflow

@@ -17,9 +17,10 @@ class RowSurveyTest : public testing::Test {
   void AddMirror(ServerId holder, GroupId id) {
     survey_.AddReply(holder, {.rows = {{id, /*has_single_member=*/true, {kHome}}}});
   }
-  void AddLoss(ServerId server) { survey_.AddReply(server, {.may_have_lost_group = true}); }
+  void AddLoss(ServerId server) { survey_.AddReply(server, {.lacks_records = true}); }
+  void AddRestart(ServerId server) { survey_.AddReply(server, {.may_have_restarted = true}); }
 
-  RowSurvey survey_{Placement(), 2, {kHome}};
+  RowSurvey survey_{Placement(), 2, {{.home = kHome}}};
 };
 
 TEST_F(RowSurveyTest, GroupIsWholeOnlyWithItsOwnSecondRow) {
@@ -48,6 +49,18 @@ TEST_F(RowSurveyTest, OnlyALossOutsideTheMembersCanHideTheSecondRow) {
   EXPECT_FALSE(survey_.MayHaveBeenProtected());
   AddLoss(3);
   EXPECT_TRUE(survey_.MayHaveBeenProtected());
+}
+
+TEST_F(RowSurveyTest, RestartsCountOnlyForAFragmentThatIsNotKnownFromARow) {
+  AddRestart(3);
+  AddRestart(4);
+  EXPECT_TRUE(survey_.MayHaveBeenProtected());
+  AddRow(2, kFirstRow);
+  EXPECT_FALSE(survey_.MayHaveBeenProtected());
+  survey_ = RowSurvey(Placement(), 2, {{.home = kHome}, FragmentState::kMissing});
+  AddRestart(3);
+  AddRestart(4);
+  EXPECT_FALSE(survey_.MayHaveBeenProtected());
 }
 
 TEST_F(RowSurveyTest, TwoLossesCanHideAWholeGroup) {
