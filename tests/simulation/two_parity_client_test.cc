@@ -113,8 +113,14 @@ TEST_F(TwoParityClientTest, ClientDecodesTheDataOfAnyTwoAbsentServers) {
       Start(kNeverRebuilds);
       GetServer(first).CutPower();
       GetServer(second).CutPower();
+      WaitForFailover(first);
+      WaitForFailover(second);
+      ExpectFileIntact();
+      const ClientStatistics& statistics = scenario_->client(1).statistics();
+      const std::uint64_t initial_count = statistics.reconstructed_byte_count;
+      ExpectFileIntact();
+      EXPECT_EQ(statistics.reconstructed_byte_count - initial_count, kFileSize / 3);
       ExpectAllCallsSucceed();
-      EXPECT_GT(scenario_->client(1).engine().statistics().reconstructed_byte_count, 0);
     }
   }
 }
