@@ -18,6 +18,7 @@
 #include "redundancy/repair/regrouper.h"
 #include "redundancy/scrub/replaced_segment_repair.h"
 #include "redundancy/scrub/scrubber.h"
+#include "redundancy/space/free_space_reporter.h"
 #include "redundancy/space/full_disk_check.h"
 #include "redundancy/space/reserve_keeper.h"
 #include "redundancy/space/space_reporter.h"
@@ -82,6 +83,7 @@ struct RedundancyManager::Components {
   ShardRebuild shard_rebuild{context};
   Regrouper regrouper{context};
   SpaceReporter space_reporter{context};
+  FreeSpaceReporter free_space_reporter{context};
   ReplacedSegmentRepair segment_repair{context, scrubber};
 };
 

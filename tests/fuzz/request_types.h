@@ -14,6 +14,7 @@
 #include "protocol/meta_append_messages.h"
 #include "protocol/meta_create_messages.h"
 #include "protocol/meta_messages.h"
+#include "protocol/meta_placement_messages.h"
 #include "protocol/meta_position_messages.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/meta_space_messages.h"
@@ -69,7 +70,7 @@ using MetaRequests = std::tuple<
     PublishPositionRequest, ExchangeEtcdPositionRequest, UpdateWitnessesRequest,
     AllowUnlistedCopiesRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest,
     RecordAppendVersionsRequest, FindLaterAppendRequest, GetSupportedFormatsRequest,
-    GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest>;
+    GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest, ReportFreeSpaceRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -35,6 +35,27 @@ TEST(GrowthTest, DoubledClusterFillsItsNewServersBeforeAnyWriteFails) {
   fill(0.93);
 }
 
+// Without weights, the added servers would get a fifth of the stripes until the others are short.
+TEST(GrowthTest, NarrowFilesFavorAddedServersAndStillUseTheOthers) {
+  ClusterConfig config = {.server_count = 8};
+  config.store.capacity = 2 * kMiB;
+  Scenario scenario(config);
+  while (GetFillFraction(scenario) < 0.85 && !testing::Test::HasFailure()) {
+    const std::string name = fmt::format("/old-{}", scenario.history.files().size());
+    scenario.Write(scenario.CreateFile(name), {0, 256 * kKiB});
+  }
+  for (int count = 0; count < 2; ++count) scenario.AddServer();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  scenario.RunFor(15s);
+  int added_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    const TrackedFile& file = scenario.CreateFile(fmt::format("/{}", index), /*stripe_count=*/1);
+    if (file.handle.layout.servers[0] >= config.server_count) ++added_count;
+  }
+  EXPECT_GT(added_count, 40);
+  EXPECT_LT(added_count, 80);
+}
+
 // Each server applies the deletion after its own heartbeat, and these are out of phase.
 TEST(GrowthTest, FileThatReplacesADeletedOneGetsAllServers) {
   ClusterConfig config = {.server_count = 8};
