@@ -294,6 +294,8 @@ class RunningService final : public MetaService {
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(views_.settings().GetLeaseDuration(),
                                    [this] { return event_compactor_.Compact(); }));
+    tasks_.Spawn(
+        RepeatIfConfirmed(PoolUpdater::kPollInterval, [this] { return pools_.UpdateMembers(); }));
     tasks_.Spawn(RepeatIfConfirmed(PoolUpdater::kPollInterval,
                                    [this] { return pools_.RemoveUnusedLinks(); }));
     tasks_.Spawn(

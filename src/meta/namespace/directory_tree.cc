@@ -8,6 +8,7 @@
 #include "meta/namespace/hard_links.h"
 #include "meta/namespace/migration_manager.h"
 #include "meta/namespace/placement.h"
+#include "meta/placement/pool_records.h"
 #include "protocol/permissions.h"
 
 namespace stripeflow::meta {
@@ -219,6 +220,7 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
                       MergeStriping(parent.striping, request.default_striping));
     SF_CO_ASSIGN_OR_RETURN(file.layout, PlaceFile(*view, file.id, striping));
     operation.Watch(kMembershipKey, view->revision);
+    LinkPoolsOfFile(operation, *view, file.layout);
   }
   if (request.reservation) {
     const FileReservation current{file.id, file.layout, view->revision, parent.permission_version};

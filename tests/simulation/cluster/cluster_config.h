@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/engine.h"
+#include "meta/placement/pool_limits.h"
 #include "server/server_options.h"
 #include "simulation/cluster/coverage.h"
 #include "simulation/cluster/virtual_time_log.h"
@@ -35,6 +36,7 @@ struct ClusterConfig {
   bool has_failover = true;
   Duration rebuild_delay = 10min;
   std::uint32_t rebuild_percent = ServerOptions().rebuild_percent;
+  PoolLimits pool_limits;
   ReservePolicy reserve_policy = ReservePolicy::kOff;  // As in a small cluster on one host.
   Duration stall_timeout = 5s;
   std::size_t scan_page_size = 16;

@@ -29,6 +29,7 @@ void MetaNode::CreateProgram() {
       .lease_duration_ms = config.lease_duration / 1ms,
       .has_failover = config.has_failover,
       .rebuild_delay = config.rebuild_delay,
+      .pool_limits = config.pool_limits,
       .max_event_count = static_cast<std::uint32_t>(config.scan_page_size)};
   scope_.Spawn(MetaService::Create(process().loop(), process().network(), *this, options),
                [this](Result<std::unique_ptr<MetaService>> service) {
