@@ -163,13 +163,23 @@ void AddSecondParity(Random& random, RunPlan& plan) {
   plan.flips_bits_beside_losses = plan.damage == Damage::kDiskLoss && random.Draw(0.2);
 }
 
+// A pool then has at least as many servers as the narrowest server set.
+void AddPools(Random& random, ClusterConfig& config) {
+  const std::uint32_t pool_size = config.parity_count + 3;
+  config.pool_limits = {.min_domain_count = pool_size, .min_server_count = pool_size};
+  config.server_count = random.Choose({2 * pool_size, 2 * pool_size + 1, 3 * pool_size});
+  config.domain_count = 0;
+  config.starts_without_domains = false;
+}
+
 }  // namespace
 
 RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   Random random(~seed);  // The run itself uses `seed`.
   const bool requires_restore = focus == Focus::kRestore;
   const bool requires_parity2 = focus == Focus::kParity2;
-  if (requires_restore || requires_parity2) focus = Focus::kAny;
+  const bool requires_pools = focus == Focus::kPools;
+  if (requires_restore || requires_parity2 || requires_pools) focus = Focus::kAny;
   RunPlan plan = GenerateGeneralPlan(random);
   const bool draws_repair = random.Draw(0.25);
   const bool draws_focus = focus == Focus::kAny || focus == Focus::kDomains;
@@ -191,6 +201,7 @@ RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
       (random.Draw(0.1) || requires_restore) && plan.damage != Damage::kBeyondRedundancy;
   const bool draws_parity2 = plan.cluster.redundancy == Redundancy::kParity && random.Draw(0.2);
   if (requires_parity2 || draws_parity2) AddSecondParity(random, plan);
+  if (requires_pools) AddPools(random, plan.cluster);
   return plan;
 }
 

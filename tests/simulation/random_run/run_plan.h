@@ -20,6 +20,7 @@ enum class Damage : std::uint8_t {
 enum class Focus : std::uint8_t {
   kAny,       // The seed selects one of the others.
   kGeneral,   // All faults are about equally likely.
+  kPools,     // One of the others, with enough servers for several placement pools.
   kDomains,   // One of the others, with parity and several servers in each failure domain.
   kRepair,    // Parity, and one lost disk after another, with few other faults at a high rate.
   kFailover,  // Parity, and outages that outlast the lease, hung disks and drains.

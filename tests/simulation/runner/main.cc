@@ -89,7 +89,7 @@ int main(int argument_count, char** arguments) {
   const std::map<std::string, Focus> focus_names = {
       {"any", Focus::kAny},         {"general", Focus::kGeneral},   {"repair", Focus::kRepair},
       {"domains", Focus::kDomains}, {"failover", Focus::kFailover}, {"restore", Focus::kRestore},
-      {"parity2", Focus::kParity2}};
+      {"parity2", Focus::kParity2}, {"pools", Focus::kPools}};
   app.add_option("--focus", options.focus, "The kind of plan. A replay needs the same value")
       ->transform(CLI::CheckedTransformer(focus_names));
   app.add_option("--first-seed", options.first_seed, "The first seed to run");
