@@ -52,6 +52,7 @@ struct RedundancyManager::Components {
       context,
       catch_up,
       recovery,
+      unconfirmed,
       writer_fence,
       [this](FileId file, Extent offsets) { tracker.queue().NoteFreed(file, offsets); },
       [this](FileId file, const FragmentKey& key) {

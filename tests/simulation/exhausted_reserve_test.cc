@@ -81,6 +81,30 @@ TEST(ExhaustedReserveTest, FailedWriteWithoutRoomForAMirrorKeepsTheOldBytes) {
   EXPECT_TRUE(has_old_bytes);
 }
 
+// A pass frees the first failed write, which has no group, in favor of the second.
+TEST(ExhaustedReserveTest, FailedWriteOverOneThatWasReadWithoutAMirrorIsNotRevoked) {
+  constexpr Extent kFirstUnit = {0, kStripeSize};
+  ExhaustedReserveScenario scenario({.server_count = 2});
+  TrackedFile& filler = scenario.CreateFile("/filler");
+  scenario.Write(filler, {0, 2 * kStripeSize});
+  TrackedFile& file = scenario.CreateFile();
+  SF_EXPECT_OK(scenario.Run(scenario.client().Extend(file, 2 * kStripeSize, kLongTimeout)));
+  scenario.FillWithCopies(scenario.GetHome(file, kStripeSize), filler,
+                          [](Fragment& fragment) { fragment.extents[0].offset += kStripeSize; });
+  ASSERT_EQ(scenario.Run(scenario.client().Write(file, {kFirstUnit}, 10s)).code(), ENOSPC);
+  ServerNode& home = scenario.GetHome(file, 0);
+  home.Kill();
+  home.store_options().capacity *= 4;  // The repair stores the parity of the filler here.
+  home.Start();
+  const ByteVector zeros(kStripeSize);
+  ASSERT_TRUE(scenario.Read(file, kFirstUnit) != zeros);
+  scenario.RunFor(5s);
+  ASSERT_EQ(scenario.Run(scenario.client().Write(file, {kFirstUnit}, 10s)).code(), ENOSPC);
+  scenario.RunFor(1min);
+  ASSERT_EQ(scenario.ListFragments(home, file).size(), 1);
+  EXPECT_TRUE(scenario.Read(file, kFirstUnit) != zeros);
+}
+
 // Each write has the last unit of one row and the first of the next, so with small pages the
 // members of its group are in different windows.
 TEST(ExhaustedReserveTest, HomeWithoutRoomForItsHandedOffDataFreesWhatThatHides) {

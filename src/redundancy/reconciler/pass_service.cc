@@ -30,10 +30,12 @@ SharedBytes MakePlaceholderParity(const ParityGroup& group) {
 }  // namespace
 
 PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-                         WriterFence& writer_fence, FreeHandler on_free, CopyHandler on_copy)
+                         UnconfirmedFragments& unconfirmed, WriterFence& writer_fence,
+                         FreeHandler on_free, CopyHandler on_copy)
     : context_(context),
       catch_up_(catch_up),
       recovery_(recovery),
+      unconfirmed_(unconfirmed),
       on_free_(std::move(on_free)),
       on_copy_(std::move(on_copy)),
       regrouped_versions_(context.GetFirstVersion()),
@@ -320,6 +322,7 @@ Task<Status> PassService::FreeRecords(FreeRequest request) {
   std::vector<Record> records;
   records.reserve(request.groups.size() + request.fragments.size());
   context_.freed_group_count += request.groups.size();
+  unconfirmed_.NoteFreeing(file, request.fragments);
   for (const GroupId id : request.groups) records.emplace_back(FreeGroup{file, id});
   for (const FragmentKey& key : request.fragments) records.emplace_back(FreeFragment{file, key});
   std::vector<decltype(freeing_keys_)::iterator> entries;

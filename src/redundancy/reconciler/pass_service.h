@@ -10,6 +10,7 @@
 #include "redundancy/repair/fragment_recovery.h"
 #include "redundancy/unconfirmed_writes/regrouped_fragments.h"
 #include "redundancy/unconfirmed_writes/regrouped_versions.h"
+#include "redundancy/unconfirmed_writes/unconfirmed_fragments.h"
 
 namespace stripeflow {
 
@@ -22,7 +23,8 @@ class PassService {
   using CopyHandler = Function<void(FileId, const FragmentKey&)>;
 
   PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-              WriterFence& writer_fence, FreeHandler on_free, CopyHandler on_copy);
+              UnconfirmedFragments& unconfirmed, WriterFence& writer_fence, FreeHandler on_free,
+              CopyHandler on_copy);
 
   // Call right before appending a client's fragment. One that is resent after a restart of its home
   // is no longer fenced (see WindowFragment). Returns kRetryError while a pass is freeing it.
@@ -64,6 +66,7 @@ class PassService {
   RedundancyContext& context_;
   CatchUp& catch_up_;
   FragmentRecovery& recovery_;
+  UnconfirmedFragments& unconfirmed_;
   FreeHandler on_free_;
   CopyHandler on_copy_;
   // The latest passes of recently reconciled files, by the end of their disjoint scopes. A pass

@@ -136,7 +136,8 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
                           (!has_absent_disk || context_.settings.parity_count > 1);
   Result<ByteVector> data = co_await FetchData(file, entry, priority);
   if (IsLossError(data.status()) && may_revoke) {
-    const Result<bool> is_revoked = co_await fragment_revoker_.TryRevoke(file, **layout, entry);
+    const Result<bool> is_revoked =
+        co_await fragment_revoker_.TryRevoke(file, **layout, entry, /*is_readable=*/false);
     if (!is_revoked.ok() || *is_revoked) {
       // The caller starts again from the index.
       co_return MakeError(kRetryError, "the data of an unacknowledged write is unreadable{}{}",

@@ -10,8 +10,11 @@
 namespace stripeflow {
 
 Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
-                                              const FragmentEntry& entry) {
-  if (!unconfirmed_.MayRevoke(file, entry)) co_return false;
+                                              const FragmentEntry& entry, bool is_readable) {
+  const auto is_exposed = [&] {
+    return is_readable && unconfirmed_.MayBeExposed(entry.fragment.version);
+  };
+  if (!unconfirmed_.MayRevoke(file, entry) || is_exposed()) co_return false;
   const FragmentKey key = entry.fragment.GetKey();
   // The reconciler frees the groups of a dead fragment before the fragment itself.
   SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
@@ -32,6 +35,7 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
   if (survey.MayHaveBeenProtected()) {
     co_return MakeError(kRetryError, "the fragment at local_offset={} has got a group", key.offset);
   }
+  if (is_exposed()) co_return false;  // A pass has freed what it hides, before the fence.
   // The writer may have pinned it meanwhile.
   SF_CO_RETURN_IF_ERROR(CheckWriterCanBeFenced(key.version));
   // The fragment would be listed again from a row or from its copy.

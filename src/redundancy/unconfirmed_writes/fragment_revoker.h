@@ -14,9 +14,10 @@ class FragmentRevoker {
                   const WriterFence& writer_fence)
       : context_(context), unconfirmed_(unconfirmed), writer_fence_(writer_fence) {}
 
-  // `entry` is unreadable, or cannot get parity. Returns false if it may have been in a whole
-  // group. After an error, a later call may succeed.
-  Task<Result<bool>> TryRevoke(FileId file, const Layout& layout, const FragmentEntry& entry);
+  // `entry` is unreadable, or `is_readable` but cannot get parity. Returns false if it may have
+  // been in a whole group. After an error, a later call may succeed.
+  Task<Result<bool>> TryRevoke(FileId file, const Layout& layout, const FragmentEntry& entry,
+                               bool is_readable);
 
  private:
   // Asks all servers of `layout`. The result lacks some only if RowSurvey::MayHaveBeenProtected.

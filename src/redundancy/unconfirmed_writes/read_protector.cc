@@ -72,15 +72,15 @@ Task<Status> ReadProtector::FindOrCreateGroup(FileId file, FragmentEntry entry) 
 }
 
 Task<Status> ReadProtector::ExposeFragment(const FragmentEntry& entry) {
-  exposed_version_ = std::max(exposed_version_, entry.fragment.version);
+  unconfirmed_.NoteExposure(entry.fragment.version);
   return context_.WaitUntilPublished();
 }
 
 Task<Status> ReadProtector::RevokeOrExpose(FileId file, const Layout& layout,
                                            const FragmentEntry& entry) {
-  const Version version = entry.fragment.version;
-  if (version > exposed_version_ && !context_.peers.view().HasAbsentDisk(layout)) {
-    const Result<bool> is_revoked = co_await revoker_.TryRevoke(file, layout, entry);
+  if (!context_.peers.view().HasAbsentDisk(layout)) {
+    const Result<bool> is_revoked =
+        co_await revoker_.TryRevoke(file, layout, entry, /*is_readable=*/true);
     if (!is_revoked.ok() || *is_revoked) {
       co_return MakeError(
           kRetryError,
@@ -88,7 +88,7 @@ Task<Status> ReadProtector::RevokeOrExpose(FileId file, const Layout& layout,
           entry.fragment.GetKey().offset);
     }
   }
-  exposed_version_ = std::max(exposed_version_, version);
+  unconfirmed_.NoteExposure(entry.fragment.version);
   co_return Status();
 }
 

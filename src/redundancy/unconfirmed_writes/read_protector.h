@@ -48,8 +48,6 @@ class ReadProtector {
   UnconfirmedFragments& unconfirmed_;
   RegroupedFragments& regrouped_;
   FragmentRevoker& revoker_;
-  // Reads may have returned fragments up to this version without a group.
-  Version exposed_version_ = context_.GetFirstVersion();
   std::map<FileFragmentKey, std::weak_ptr<Attempt>> attempts_;
 };
 

@@ -79,6 +79,22 @@ bool UnconfirmedFragments::MayRevoke(FileId file, const FragmentEntry& entry) co
           admission_times_.contains({file, entry.fragment.GetKey()}));
 }
 
+void UnconfirmedFragments::NoteFreeing(FileId file, std::span<const FragmentKey> keys) {
+  const auto is_unlisted = [this](Version version) {
+    return unlisted_versions_ && unlisted_versions_->Contains(version);
+  };
+  const auto may_be_exposed = [&](const FragmentKey& key) {
+    return MayBeExposed(key.version) &&
+           (admission_times_.contains({file, key}) || is_unlisted(key.version));
+  };
+  if (std::ranges::none_of(keys, may_be_exposed)) return;
+  if (unlisted_versions_) NoteExposure(unlisted_versions_->end);
+  for (auto entry = admission_times_.lower_bound({file});
+       entry != admission_times_.end() && entry->first.file == file; ++entry) {
+    NoteExposure(entry->first.key.version);
+  }
+}
+
 bool UnconfirmedFragments::MayHaveLoneRow(const FragmentEntry& entry) const {
   return entry.state == FragmentState::kMissing && entry.fragment.tag == 0 &&
          context_.settings.parity_count > 1;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
+#include <span>
 
 #include "protocol/confirmation_messages.h"
 #include "redundancy/context.h"
@@ -35,6 +37,12 @@ class UnconfirmedFragments {
   // Contains, but without the stored fragments that the bound at the start had covered, and with
   // the missing ones that may have a lone row.
   bool MayRevoke(FileId file, const FragmentEntry& entry) const;
+  // Whether a read may have returned the fragments of `version`, or bytes that only they replace,
+  // without a whole group. They are then not revoked while they are readable.
+  bool MayBeExposed(Version version) const { return version <= exposed_version_; }
+  void NoteExposure(Version version) { exposed_version_ = std::max(exposed_version_, version); }
+  // Call right before a pass frees `keys`. Their replacements may have no group either (I14).
+  void NoteFreeing(FileId file, std::span<const FragmentKey> keys);
   // Whether `fragment` is unconfirmed, and was admitted after `time`.
   bool IsAdmittedAfter(const FileFragmentKey& fragment, TimePoint time) const {
     const auto found = admission_times_.find(fragment);
@@ -65,6 +73,7 @@ class UnconfirmedFragments {
   std::optional<VersionRange> unlisted_versions_;
   // A bounded cache of confirmed fragments that would otherwise count as unconfirmed.
   std::set<FileFragmentKey> confirmed_fragments_;
+  Version exposed_version_ = context_.GetFirstVersion();
   const Version initial_bound_;
   Version appended_bound_ = initial_bound_;
   TaskScope appends_;
