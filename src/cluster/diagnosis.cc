@@ -14,6 +14,7 @@
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "cluster/damaged_files.h"
+#include "cluster/protection.h"
 #include "config/toml_file.h"
 #include "config/units.h"
 #include "protocol/lost_domains.h"
@@ -123,7 +124,7 @@ const char* GetMetaAdvice(const Status& error) {
   return "start the metadata service and a majority of the etcd members, or check the firewall";
 }
 
-void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
+void CheckServer(const ServerSnapshot& server, bool is_protected, std::vector<Finding>& findings) {
   const std::string check = fmt::format("server-{}", server.info.id);
   if (!server.status.ok()) {
     findings.push_back({check, Severity::kError, server.status.status().message(),
@@ -142,9 +143,9 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
     const bool is_rebuilt = server.info.shard.is_rebuilt;
     findings.push_back(
         {check, is_rebuilt ? Severity::kWarning : Severity::kError,
-         fmt::format(
-             "it has failed over to server {}, and its data is {}", server.info.shard.acting_owner,
-             is_rebuilt ? "rebuilt" : "not rebuilt yet, so a further loss makes reads wait"),
+         fmt::format("it has failed over to server {}, and its data is {}{}",
+                     server.info.shard.acting_owner, is_rebuilt ? "rebuilt" : "not rebuilt yet",
+                     is_rebuilt || is_protected ? "" : ", so a further loss makes reads wait"),
          "start it again or replace it, or remove it with \"stripeflow server drain --migrate\""});
     return;
   }
@@ -273,7 +274,8 @@ void CheckMetadataSpace(ClusterMonitor& monitor, std::vector<Finding>& findings)
 
 std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterSnapshot& snapshot) {
   std::vector<Finding> findings;
-  for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, findings);
+  const bool is_protected = AssessProtection(snapshot).exposure.empty();
+  for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, is_protected, findings);
   CheckRebuildRoom(snapshot, findings);
   if (!snapshot.metadata_status.ok()) return findings;
   if (snapshot.view.servers.empty()) {

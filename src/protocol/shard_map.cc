@@ -88,7 +88,7 @@ bool IsDiskWithdrawn(const ClusterView& view, ServerId shard) {
          (info->shard.is_rebuilt || CanFailOver(view, shard));
 }
 
-Status CheckTwoServersRemain(const ClusterView& view, FileId file, const Layout& layout) {
+Status CheckEnoughServersRemain(const ClusterView& view, FileId file, const Layout& layout) {
   if (layout.redundancy != Redundancy::kParity) return {};
   std::size_t remaining_count = 0;
   for (const ServerId id : layout.servers) {
@@ -102,7 +102,7 @@ Status CheckTwoServersRemain(const ClusterView& view, FileId file, const Layout&
 
 Status CheckServersNotRetired(const ClusterView& view, FileId file, const Layout& layout) {
   if (view.restore_state == RestoreState::kNone) return {};
-  return CheckTwoServersRemain(view, file, layout);
+  return CheckEnoughServersRemain(view, file, layout);
 }
 
 }  // namespace stripeflow

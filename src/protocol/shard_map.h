@@ -28,9 +28,9 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard);
 // Whether the disk of `shard` should stay out of service, because its data is being moved for good.
 bool IsDiskWithdrawn(const ClusterView& view, ServerId shard);
 
-// Returns ESTALE if `layout` has parity and fewer than two servers that are not retired. No write
-// can succeed then, and a drain leaves two to every file that exists.
-Status CheckTwoServersRemain(const ClusterView& view, FileId file, const Layout& layout);
+// Returns ESTALE if `layout` has parity and at most `parity_count` servers that are not retired. No
+// write can succeed then, and a drain leaves more to every file that exists.
+Status CheckEnoughServersRemain(const ClusterView& view, FileId file, const Layout& layout);
 
 // The same, but only after a restore of etcd, which can bring such a file back. A drain does not
 // move tombstones, so no disk may record the deletion.

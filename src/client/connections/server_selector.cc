@@ -74,7 +74,7 @@ std::vector<ServerId> ServerSelector::ListPreferred(const std::vector<ServerId>&
 
 Task<Result<ServerId>> ServerSelector::ChooseFallback(std::vector<ServerId> excluded) {
   SF_CO_RETURN_IF_ERROR(
-      CheckTwoServersRemain(*call_.engine().meta.cached_view(), call_.file(), call_.layout()));
+      CheckEnoughServersRemain(*call_.engine().meta.cached_view(), call_.file(), call_.layout()));
   const std::vector<ServerId> eligible = ExcludeServers(call_.layout().servers, excluded);
   std::vector<ServerId> untried = ExcludeServers(eligible, failed_servers_);
   if (untried.empty()) {

@@ -54,7 +54,7 @@ Task<Status> WriteToRequiredDelegate(WriteSlice& slice, PendingFragment& fragmen
     if (delegates.empty()) {
       // The view may be newer than at the start of the slice.
       SF_CO_RETURN_IF_ERROR(
-          CheckTwoServersRemain(*call.engine().meta.cached_view(), call.file(), call.layout()));
+          CheckEnoughServersRemain(*call.engine().meta.cached_view(), call.file(), call.layout()));
       co_return MakeError(kFencedError, "server {} has failed over, and too few domains remain",
                           home);
     }

@@ -143,7 +143,7 @@ class WriteCall {
 
   Task<Status> WriteNextSlice() {
     if (const auto& view = call_.engine().meta.cached_view()) {
-      SF_CO_RETURN_IF_ERROR(CheckTwoServersRemain(*view, call_.file(), call_.layout()));
+      SF_CO_RETURN_IF_ERROR(CheckEnoughServersRemain(*view, call_.file(), call_.layout()));
     }
     WriteSlice slice(call_, access_);
     slice.shares.reserve(slicer_.shares().size());
