@@ -169,3 +169,57 @@ The buffer and the last five together took the servers from 3.86 to 2.91 s/GB fo
 
 One flow for all of a mount's calls to a server was not built. Their frames already share system calls, so it could save only a part of the protocol
 logic, which is about a fifth of a read's samples. The five copies remain. `MSG_ZEROCOPY` and io_uring were not measured again.
+
+## A fourth attempt
+
+The targets were the same, from 7.1 s/GB to write and 5.3 to read. **They are still missed.** The workload had 64 servers in memory, 8 mounts of 2 threads, 400 ranks and
+4 MiB calls to one file, built with `-O1`, at a load average of 80 to 300. The figures omit etcd and the metadata service. Unless stated, two variants ran at the same time;
+two copies of one build then differed by up to 7%.
+
+The passes over the data were a fifth of a write's samples. The counts explained much of the rest: for each unit a server switched context four times, and it committed
+fewer than two units at once. Two things kept the batches that small:
+
+- The opens of the shared file took as long as the run, 50 ms each, so only a fifth of the ranks were in a call. Under the directory's lock, each waited for the metadata
+  service ([since removed](parallel-creates.md)), and for the file's event loop, which was busy with data.
+- The scheduler prefers a thread that has slept, so a server answers each message before the mount has sent the next.
+
+| Kept | Its own gain |
+|---|---|
+| A busy mount moves large transfers to loops that own no file, and a further engine starts with the known size | Slowest open for reading: 0.46 s against 1.6 s, in consecutive runs. No change in CPU time, nor for opens with `O_CREAT` while they waited for the service. |
+| A [cache of fragment windows](index-buffer.md#a-cache-of-windows) | Servers' user time for reads: 1.22 and 1.38 s/GB against 1.31 and 1.60. The total did not fall in those pairs, in which the servers made a quarter to a half more read calls. That count varies as much between runs of one build. |
+| A chunk whose client was slow to use its credit waits for others to share its commit | Writes: 7.12 and 6.67 s/GB against 7.94 and 7.75, with about half the write system calls in the servers. With faster opens, 6.39 against 6.65. |
+| All three, with the other changes to opens, against the start | Write 6.89 against 7.78 s/GB, read 4.85 against 5.73. Strided calls on 16 servers: 4 and 7% less. One call for each of 512 new files: no change. One pair each. |
+
+The commit's delay belongs to each record: a quarter of its own handshake beyond 4 ms, at most 8 ms, and only for a flow of one chunk among eight or more flows. A write has
+five round trips, so it grows by about a twentieth, and a prompt client's record or any control record starts the commit at once. The price of the further loops is a second set
+of connections from a mount that makes both large and other calls.
+
+| Not kept | Result |
+|---|---|
+| The servers sleep until 8 ms after their previous poll | 5.64 against 6.25 s/GB, in consecutive runs. It delays every request and the disk's completions, so the commit's delay replaces it. |
+| `SCHED_BATCH` for the servers, or for only their loops or disk threads | Reads cost 10 to 16% less in all four comparisons, but 11% more in one with every process; writes did not change. On a saturated host each step of a lone call can then wait for a time slice. `chrt -b` still gives it. |
+| Large calls start in batches, within an eighth or a third of their latency | 6% less with an eighth, but no clear gain with a third, so probably noise |
+| 24 staged slices for each home instead of 64, admitted 8 at a time | No change in three pairs, but the queues were rarely that deep |
+| `MIMALLOC_LARGE_OS_PAGES=1` | Between 7% less and 12% more, with 25 MiB more for each server |
+| `fallocate`, `MADV_POPULATE_WRITE` or `MADV_POPULATE_READ` for a shared buffer | 6.3 against 6.1 ms for 4 MiB in a loop. Filling it with `pwrite` took 5.3. |
+
+**My first guess was wrong again:** with a quarter of the context switches and a third of the write calls, the total fell by only a tenth. What remains, as shares of the samples
+while the servers slept 4 ms between polls:
+
+| Share | Write | Read |
+|---|--:|--:|
+| `sendmsg` and `recvmsg`, with two copies | 23% | 21% |
+| `pwritev` or `preadv` | 4% | 8% |
+| Staging, checksums, hash and XOR | 6% | 3% |
+| The ranks, with the faults of their buffers | 12% | 13% |
+| Page faults of the mounts | 3% | 7% |
+| Index | 9% | 11%, before the cache |
+| The mounts' flow logic | 3% | 3% |
+| The servers' flow logic, without the store | 7% | 5% |
+
+So one flow for all of a mount's calls to a server could save a part of 10%. It would not save system calls: frames that are ready together already share them, and the calls of one loop start
+over 10 ms apart. It was not built. Nor was the hash moved, which is 1% of a write. Data inside the request would remove two of a unit's four messages,
+but needs [a second retry protocol](inline-writes.md).
+
+The roofline is above the target. The bare program's 2.9 s/GB has no buffer between rank and mount. That buffer costs two more copies (0.5), and 1.45 s for each GB of new pages, which is 0.36 s/GB
+with four calls for each rank. That makes 3.8 before any parity, protocol or index. With one call for each rank on new servers, the first use of memory and log space is 28% of the samples.

@@ -42,8 +42,14 @@ The other threads gained 21%, so about 0.15 s/GB is the buffer's own gain.
 - Each lookup also searches the runs: 0.3% of the samples of a read.
 - A failed write of RocksDB is reported by a later commit, or by the next checkpoint.
 
-A read still seeks in the memtable and in each table for each unit, which is 6% of the host's samples. A snapshot now remembers its last point lookup, because
-the queries of one job on a shared file all begin with that file's entry, which was 2%.
+## A cache of windows
+
+A read still made a seek in the memtable and in each table for each unit, and a lookup of the file's entry: 10% of the host's samples with 64 servers. Stepping to the next entry costs far
+less than a seek, and a restart reads the neighbouring units at about the same time. So a lookup loads the fragments of its aligned MiB of the home, if there are at most 64.
+
+The cache lies between the buffer and RocksDB, and any write to RocksDB empties it. That needs no knowledge of which record changes which range, and the buffer makes such writes rare.
+It replaces the snapshot's memory of its last point lookup. [The gain](cpu-per-unit.md#a-fourth-attempt) is about a tenth of the servers' user time. It costs up to 8 MiB, and a random read
+steps over 16 entries instead of two.
 
 ## Small jobs on the event loop
 
