@@ -118,7 +118,7 @@ of 192 KiB use the client's read-ahead, which was off on the machines.
 ## Why 64 machines gave 26%
 
 After a rewrite that had reported its end, 3,040 readers got [26% of raw](machines-0.3.0.md#restart-from-arrays). Two independent defects each reproduce such a
-rate in virtual time (`experiments/store/restart_diagnosis.patch`). **Neither is fixed**, and neither was confirmed on machines.
+rate in virtual time (`experiments/store/restart_diagnosis.patch`). Both were [fixed later](#fixes-on-loop-devices), and neither was confirmed on machines.
 
 1. **The rewrite turns `NeedsLargeReads()` off.** It alternates reads and writes, so each averages about 60 MiB/s. From reading, `DiskModel::RecordSample` takes
    that as the bandwidth, which is below 192 KiB x 400 IOPS, and reads of 64 KiB never raise it again. On a disk with a 100 ms quota, 10 of 18 runs stayed off and served
@@ -129,3 +129,35 @@ rate in virtual time (`experiments/store/restart_diagnosis.patch`). **Neither is
 
 The servers that we sampled had about 200 active reads, which fits the first defect. The planned fixes: do not lower a byte rate from samples of a rewrite, keep the flag until a
 probe measures more IOPS, and allow 128 reads of up to 128 KiB in a window. To test the explanation without them, use `server --disk-bandwidth 100MiB` and `mount --threads 4`.
+
+## Fixes, on loop devices
+
+4 loop devices of 100 MiB/s and 400 IOPS on a host with a load average of 80 to 280. One process has a thread for each rank and 80 library clients, which stand for mounts.
+Calls have 64 KiB for each server, and each 4 KiB is checked by a stamp. Operations are the kernel's counts. The roofline is 4 operations for each MiB; 3,040 readers of 16 calls
+for each writer also start and end within runs, which bounds them at about 87%.
+
+| Workload | Before | After |
+|---|---|---|
+| 3,040 readers of a rewritten checkpoint of 16 calls, no parity; alternating | 37, 42% | 84, 84% |
+| Its operations for each MiB; bytes read for each byte | 10.8; 1.8 | 4.7; 1.08 |
+| Cold restart of 4,000 readers, 6 calls, parity, 0 to 20 s after the servers are healthy | 43, 66, 68, 53% | 92 to 95% in ten runs |
+| Its operations for each MiB | 5.8 to 9.2 | 2.3 |
+
+**The window by itself.** On the same fixed servers, a client with 16 reads got 43% (9.3 operations for each MiB), and one with 256 got 85%. With 20 clients of 152 readers
+it was 28% and 64%; 448 reads gave 55%. **That case is not diagnosed.** Such small calls use read-ahead, which is a suspect. 40 clients get 85%.
+
+A window that is always wide made the simulator miss a disk that stalls for 90% of the time: with 32 reads waiting it did enough in the rest to count as saturated.
+The window therefore widens only while two servers report a queue and their reads are slow. The client's own timing was not enough, because the first reads of that test take 3 s everywhere.
+
+**Why cold restarts varied.** 4,000 processes need over 10 s to start, so the rewrite began before their first read. On 8 devices that gave 33%, against 93% for readers
+that came at once, and 64% for threads that came after 12 s.
+
+1. A partly rewritten log has holes where runs have left. The sweep reads the holes or takes an operation for each unit, at worst 1.75 times the cost of that run.
+   This is inherent, and small for long checkpoints. A server now waits a minute after its start, since a restart of the servers usually precedes one of the job.
+2. The rewrite's bursts of reads counted as saturation, and took the byte rates from 100 to 44 and 73 MiB/s. That ended `NeedsLargeReads()` on 7 of 8 servers, for a part of the run.
+3. Probes after a stall of the process found 480 to 617 IOPS, because the kernel had saved the quota. That ended it too.
+
+Without large reads the load never shows the bandwidth, so the wrong answer lasted, whereas the opposite error costs little. The class now follows a peak rate that only seconds of
+large transfers can lower, and has a margin of a third. A margin of a half kept it on after the limit had gone.
+
+On a log that is 97% full, the rewrite stopped with up to a sixth left, waiting for free segments.

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMinBacklogSize = 32 * kKiB;
 constexpr Duration kMaxBacklogAge = 20ms;
+constexpr std::size_t kQueuedReadWindowSize = 256;
 
 }  // namespace
 
@@ -23,7 +24,7 @@ ServerLink::ServerLink(ServerPool& pool, ServerId id, Channel& channel)
       id_(id),
       channel_(channel),
       windows_{Semaphore(loop_, kWindowSize), Semaphore(loop_, kWindowSize),
-               Semaphore(loop_, kWindowSize)},
+               Semaphore(loop_, kWindowSize), Semaphore(loop_, kQueuedReadWindowSize)},
       silence_timer_(loop_) {}
 
 Task<Semaphore::Permit> ServerLink::AcquireFlowPermit(FlowKind kind) {

@@ -13,13 +13,13 @@ namespace stripeflow::client {
 class ServerPool;
 
 // Each kind has its own window, so that a backlog of one never delays another.
-enum class FlowKind : std::uint8_t { kWrite, kParity, kRead };
+enum class FlowKind : std::uint8_t { kWrite, kParity, kRead, kQueuedRead };
 
 // The connection to one storage server, with its windows and liveness. It sends nothing while no
 // request is open.
 class ServerLink {
  public:
-  // The most flows of one kind that are open at once.
+  // The most flows of one kind that are open at once, except for kQueuedRead.
   static constexpr std::size_t kWindowSize = 16;
 
   ServerLink(ServerPool& pool, ServerId id, Channel& channel);
@@ -67,7 +67,7 @@ class ServerLink {
   EventLoop& loop_;
   ServerId id_;
   Channel& channel_;
-  std::array<Semaphore, 3> windows_;
+  std::array<Semaphore, 4> windows_;
   TimePoint backlog_start_time_;
   Version known_version_ = 0;
 

@@ -4,6 +4,7 @@
 
 #include "client/connections/load_table.h"
 #include "client/connections/reachability_check.h"
+#include "client/connections/read_window_selector.h"
 #include "client/connections/server_link.h"
 #include "client/engine.h"
 #include "meta_client/channel_table.h"
@@ -25,6 +26,7 @@ class ServerPool {
   const EngineOptions& options() const { return options_; }
   LoadTable& write_loads() { return write_loads_; }
   LoadTable& read_loads() { return read_loads_; }
+  ReadWindowSelector& read_windows() { return read_windows_; }
 
   // Returns at once if there is a view. GetLink and GetSettings need one.
   Task<Status> LoadView(TimePoint deadline);
@@ -56,6 +58,7 @@ class ServerPool {
   ChannelTable channels_;
   LoadTable write_loads_;
   LoadTable read_loads_;
+  ReadWindowSelector read_windows_;
   std::optional<Duration> commit_latency_;  // A moving average.
   std::map<ServerId, ServerLink> links_;
   ReachabilityCheck reachability_{*this, meta_};

@@ -12,6 +12,7 @@ namespace {
 constexpr int kLaggingError = EINPROGRESS;
 constexpr int kChecksumError = EBADMSG;
 constexpr int kMaxChecksumErrorCount = 3;
+constexpr Duration kMinQueueDelay = 100ms;
 
 // One attempt of a read flow. The share's buffer is posted from the start, so the request carries
 // all credits, and payloads are received straight into it.
@@ -26,7 +27,10 @@ class ReadFlow final : public ClientFlow {
   Task<Status> Run(ReadMode mode) {
     share_.pieces.clear();
     share_.referrals.clear();
-    const Semaphore::Permit permit = co_await link().AcquireFlowPermit(FlowKind::kRead);
+    ReadWindowSelector& windows = call().servers().read_windows();
+    const TimePoint start_time = call().loop().Now();
+    const Semaphore::Permit permit =
+        co_await link().AcquireFlowPermit(windows.ChooseKind(share_.buffer.size(), start_time));
     slice_.call.engine().write_confirmer.SendConfirmations(link().id());
     ReadRequest message{.extents = share_.extents,
                         .prefers_referrals = mode == ReadMode::kReferrals,
@@ -34,7 +38,11 @@ class ReadFlow final : public ClientFlow {
                         .is_sequential = slice_.is_sequential,
                         .call_end = slice_.call_end};
     message.credit_count = DivideRoundingUp(share_.buffer.size(), chunk_size_);
-    co_return co_await Open(message, slice_.start_time);
+    Status status = co_await Open(message, slice_.start_time);
+    // A read may also have waited for something else than a queue, such as a catch-up.
+    if (status.ok() && chunk_.load.queue_delay_us * 1us >= kMinQueueDelay)
+      windows.RecordRead(link().id(), start_time, call().loop().Now());
+    co_return status;
   }
 
  private:

@@ -14,6 +14,11 @@ constexpr double kLimitFraction = 0.88;
 constexpr double kChangeFraction = 0.7;
 // Transfers of this size are limited by bandwidth on every disk.
 constexpr double kLargeTransferSize = 768 * kKiB;
+// A disk needs large reads from the first balanced size on, until that falls below the second. The
+// margin covers a probe that spends the quota which a stall of the process has saved.
+constexpr double kMinLargeReadSize = 192 * kKiB;
+constexpr double kMaxSmallReadSize = 128 * kKiB;
+constexpr int kMinLargeSampleCount = 8;
 // Journals and volume managers multiply the operations of a commit by up to 3.
 constexpr double kMinWriteEfficiency = 1.0 / 3;
 constexpr double kWriteEfficiencyStep = 0.01;
@@ -30,6 +35,8 @@ DiskModel::DiskModel(const DiskLimits& configured)
                           ? static_cast<double>(configured.operation_rate)
                           : kInitialOperationRate) {
   ResetByteRates();
+  peak_byte_rate_ = GetByteRate(Direction::kRead);
+  UpdateReadSizeClass();
 }
 
 void DiskModel::ResetByteRates() {
@@ -55,6 +62,26 @@ void DiskModel::RecordProbe(TimePoint now, double operation_rate) {
           2 * kLargeTransferSize) {
     ResetByteRates();
   }
+  if (has_changed && ratio < 1 && configured_.byte_rate == 0) peak_byte_rate_ = kInitialByteRate;
+  UpdateReadSizeClass();
+}
+
+void DiskModel::UpdatePeakByteRate(Estimate& estimate, const LoadSample& sample,
+                                   const LoadSample& previous) {
+  const bool is_limited_by_bytes = sample.is_saturated && !sample.has_idle_time &&
+                                   sample.byte_rate >= kMinLargeReadSize * sample.operation_rate;
+  estimate.large_sample_count =
+      is_limited_by_bytes ? std::min(estimate.large_sample_count + 1, kMinLargeSampleCount) : 0;
+  peak_byte_rate_ = estimate.large_sample_count == kMinLargeSampleCount
+                        ? std::max(sample.byte_rate, previous.byte_rate)
+                        : std::max(peak_byte_rate_, std::min(sample.byte_rate, previous.byte_rate));
+}
+
+void DiskModel::UpdateReadSizeClass() {
+  const double byte_rate =
+      std::max({peak_byte_rate_, GetByteRate(Direction::kRead), GetByteRate(Direction::kWrite)});
+  const double min_size = needs_large_reads_ ? kMaxSmallReadSize : kMinLargeReadSize;
+  needs_large_reads_ = byte_rate >= min_size * operation_rate_;
 }
 
 void DiskModel::ScheduleProbe(TimePoint now) {
@@ -85,7 +112,11 @@ void DiskModel::RecordSample(TimePoint now, Direction direction, const LoadSampl
                                        estimate.byte_rate == kInitialByteRate &&
                                        now < probe_time_ + kMinProbeInterval;
 
-  if (!sample.is_saturated) {
+  // A burst of reads can exhaust the operations of a period, and leave the disk idle afterwards.
+  const bool is_read_burst = direction == Direction::kRead && sample.has_idle_time &&
+                             !is_limited_by_operations && needs_large_reads_;
+
+  if (!sample.is_saturated || is_read_burst) {
     if (was_delayed && !is_large) ScheduleProbe(now);
   } else if (is_limited_by_operations) {
     // The bandwidth is at least that much, and larger requests will show whether it is more.
@@ -100,7 +131,11 @@ void DiskModel::RecordSample(TimePoint now, Direction direction, const LoadSampl
                     : bandwidth;
     if (!is_large) ScheduleProbe(now);
   }
-  if (configured_.byte_rate == 0) estimate.byte_rate = std::max<double>(byte_rate, kBlockSize);
+  if (configured_.byte_rate == 0) {
+    estimate.byte_rate = std::max<double>(byte_rate, kBlockSize);
+    UpdatePeakByteRate(estimate, sample, previous);
+  }
+  UpdateReadSizeClass();
 }
 
 bool DiskModel::UpdateWriteOperationRate(const LoadSample& sample, bool has_spare_bandwidth) {

@@ -26,6 +26,10 @@ class DiskModel {
     return GetByteRate(direction) / GetOperationRate(direction);
   }
 
+  // Whether the disk reaches its bandwidth only with reads of several chunks, as an array does.
+  // Without such reads the load cannot show the bandwidth, so a wrong "false" would last.
+  bool needs_large_reads() const { return needs_large_reads_; }
+
   bool is_operation_rate_configured() const { return configured_.operation_rate != 0; }
   bool needs_probe() const { return needs_probe_; }
   TimePoint probe_time() const { return probe_time_; }
@@ -37,17 +41,25 @@ class DiskModel {
   struct Estimate {
     double byte_rate = 0;
     LoadSample previous_sample;
+    // The consecutive samples in which large transfers have saturated the disk.
+    int large_sample_count = 0;
   };
 
   const Estimate& Get(Direction direction) const { return estimates_[static_cast<int>(direction)]; }
   void ResetByteRates();
   // Returns whether `sample` is limited by operations.
   bool UpdateWriteOperationRate(const LoadSample& sample, bool has_spare_bandwidth);
+  void UpdatePeakByteRate(Estimate& estimate, const LoadSample& sample, const LoadSample& previous);
+  void UpdateReadSizeClass();
   void ScheduleProbe(TimePoint now);
 
   const DiskLimits configured_;
   std::array<Estimate, 2> estimates_;
   double operation_rate_;
+  // The byte rates also fall under small requests, or if the process is short of CPU time. This one
+  // falls only after seconds of large transfers.
+  double peak_byte_rate_ = 0;
+  bool needs_large_reads_ = false;
   // Below 1 where a commit takes more operations than the store can see.
   double write_efficiency_ = 1;
   TimePoint probe_time_;

@@ -14,7 +14,6 @@ constexpr std::uint32_t kJournalOperationCount = 3;
 // disk that seeks spends half of its time on the operations of reads of the balanced size.
 constexpr double kReadRefillFraction = 0.45;
 constexpr Duration kReadBucketTime = 50ms;
-constexpr double kMinLargeReadSize = 192 * kKiB;
 constexpr double kMaxBalancedSize = 512 * kKiB;
 // A read may add this fraction of the deficit, so the mean size follows several reads.
 constexpr std::int64_t kDeficitDivisor = 4;
@@ -123,12 +122,6 @@ void IoScheduler::RecordProbe(double operation_rate) {
   // The requests have waited for the probe.
   reads_.DiscardSample();
   writes_.DiscardSample();
-}
-
-bool IoScheduler::NeedsLargeReads() const {
-  const double byte_rate =
-      std::max(model_.GetByteRate(Direction::kRead), model_.GetByteRate(Direction::kWrite));
-  return byte_rate >= kMinLargeReadSize * model_.GetOperationRate(Direction::kRead);
 }
 
 bool IoScheduler::AreReadOperationsScarce() const {

@@ -40,8 +40,7 @@ class IoScheduler {
   void FinishRequest(Direction direction, const DiskCost& cost);
   void RecordProbe(double operation_rate);
 
-  // Whether the disk reaches its bandwidth only with reads of several chunks, as an array does.
-  bool NeedsLargeReads() const;
+  bool NeedsLargeReads() const { return model_.needs_large_reads(); }
   // Whether the recent reads have used up the operations.
   bool AreReadOperationsScarce() const;
   // How many bytes that nobody has asked for the next read may add, with bandwidth that is spare.

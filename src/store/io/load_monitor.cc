@@ -55,13 +55,14 @@ LoadSample LoadMonitor::MakeSample(TimePoint now) const {
   const double seconds = ToSeconds(now - window.start_time);
   const double busy_seconds = ToSeconds(busy_timer_.GetTotal(now) - window.initial_busy_time);
   const bool is_throttled = ToSeconds(window.stall_time) >= kMinThrottledFraction * seconds;
-  const bool is_queued = busy_seconds >= kMinSaturatedFraction * seconds &&
-                         window.depth_sum >= 2 * window.request_count;
+  const bool has_idle_time = busy_seconds < kMinSaturatedFraction * seconds;
+  const bool is_queued = !has_idle_time && window.depth_sum >= 2 * window.request_count;
   return {.byte_rate = static_cast<double>(window.size) / seconds,
           .operation_rate = static_cast<double>(window.operation_count) / seconds,
           .transfer_rate = static_cast<double>(window.transfer_count) / seconds,
           .is_throttled = is_throttled,
-          .is_saturated = is_throttled || is_queued};
+          .is_saturated = is_throttled || is_queued,
+          .has_idle_time = has_idle_time};
 }
 
 }  // namespace stripeflow

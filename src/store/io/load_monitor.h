@@ -38,6 +38,8 @@ struct LoadSample {
   bool is_throttled = false;
   // It was throttled, or always had several requests in progress.
   bool is_saturated = false;
+  // The disk had no request for a part of the time, so the rates may be those of the demand.
+  bool has_idle_time = false;
 };
 
 // Samples the reads or the writes of a disk.

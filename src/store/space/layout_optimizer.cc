@@ -12,6 +12,9 @@ namespace {
 
 // A limit can appear at any time, and a checkpoint's large writes do not reveal it.
 constexpr Duration kMaxProbeAge = 10s;
+// After a start, the disk must be idle this many times as long: the jobs restart too, and a log
+// that is partly rewritten suits neither the writers' order nor another one.
+constexpr int kStartDelayFactor = 6;
 // The runs of one query, and the part of the read cache that they may pin.
 constexpr std::size_t kMaxRunCount = 128;
 constexpr std::size_t kCacheDivisor = 2;
@@ -35,7 +38,8 @@ LayoutOptimizer::LayoutOptimizer(Parts parts, const LogGeometry& geometry,
 void LayoutOptimizer::Start(std::uint64_t generation) {
   done_generation_ = saved_generation_ = generation;
   is_enabled_ = true;
-  Interrupt();
+  interruption_time_ = parts_.loop.Now();
+  ScheduleResumption(interruption_time_ + kStartDelayFactor * idle_time_);
 }
 
 void LayoutOptimizer::Stop() {

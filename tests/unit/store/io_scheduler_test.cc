@@ -31,6 +31,21 @@ class ScheduledDisk {
     };
     RunTask(ForEachConcurrently(16, 16, read));
   }
+  // Alternates `read_count` concurrent reads with large writes, as the rewrite by file does.
+  void CopyFor(Duration duration, std::size_t read_count) {
+    const auto read = [&](std::size_t /*index*/) -> Task<> {
+      std::ignore = co_await device.ReadRange(0, 64 * kKiB);
+    };
+    const ByteVector data(2 * kMiB);
+    for (const TimePoint end_time = loop_.Now() + duration; loop_.Now() < end_time;) {
+      RunTask(ForEachConcurrently(read_count, 16, read));
+      for (int index = 0; index < 8; ++index) {
+        device.Write(0, {{}, data}, [](const Status&) {});
+        simulator_.RunFor(5ms);
+      }
+      ASSERT_TRUE(simulator_.RunUntil([&] { return device.scheduler().IsIdle(); }));
+    }
+  }
   const DiskModel& model() const { return device.scheduler().model(); }
 
  private:
@@ -77,6 +92,49 @@ TEST(IoSchedulerTest, ItFollowsALimitThatAppearsAndDisappears) {
   EXPECT_NEAR(server.model().GetBalancedSize(Direction::kRead), 256 * kKiB, 32 * kKiB);
   server.disk.set_quota(kFlash);
   server.ReadFor(1500ms, 64 * kKiB);
+  EXPECT_FALSE(server.device.scheduler().NeedsLargeReads());
+}
+
+TEST(IoSchedulerTest, AnArrayNeedsLargeReadsThroughoutACopy) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    ScheduledDisk server(kArray, {}, seed);
+    for (int second = 0; second < 20; ++second) {
+      server.CopyFor(1s, /*read_count=*/128);
+      ASSERT_TRUE(server.device.scheduler().NeedsLargeReads()) << "seed=" << seed;
+    }
+  }
+}
+
+// Another user of the disk, such as the index, takes a part of the operations.
+TEST(IoSchedulerTest, SmallTransfersDoNotShowThatAnArrayIsSlow) {
+  DiskModel model({});
+  model.RecordProbe(TimePoint(), 400);
+  const LoadSample sample{.byte_rate = 100 * 64 * kKiB,
+                          .operation_rate = 100,
+                          .transfer_rate = 100,
+                          .is_throttled = true,
+                          .is_saturated = true};
+  for (TimePoint now; now < TimePoint() + 1min; now += 300ms) {
+    for (const Direction direction : {Direction::kRead, Direction::kWrite})
+      model.RecordSample(now, direction, sample, /*was_delayed=*/false);
+    ASSERT_TRUE(model.needs_large_reads());
+  }
+}
+
+// A process that stalls during a probe then spends the quota of that time.
+TEST(IoSchedulerTest, OneInflatedProbeDoesNotEndTheLargeReadsOfAnArray) {
+  ScheduledDisk server(kArray);
+  server.device.scheduler().RecordProbe(620);
+  for (int step = 0; step < 20; ++step) {
+    ASSERT_TRUE(server.device.scheduler().NeedsLargeReads()) << "step=" << step;
+    server.ReadFor(1s, 64 * kKiB);
+  }
+}
+
+TEST(IoSchedulerTest, LargeTransfersShowThatADiskIsTooSlowToNeedLargeReads) {
+  ScheduledDisk server({.mib_per_second = 20, .operations_per_second = 400});
+  server.CopyFor(10s, /*read_count=*/0);
+  server.ReadFor(10s, 256 * kKiB);
   EXPECT_FALSE(server.device.scheduler().NeedsLargeReads());
 }
 

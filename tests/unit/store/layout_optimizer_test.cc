@@ -105,6 +105,15 @@ TEST(LayoutOptimizerTest, TheRemainingSizeOutlastsAFallOfTheEstimatedBandwidth) 
   EXPECT_EQ(server.CountScatteredRuns(), 0);
 }
 
+TEST(LayoutOptimizerTest, ARestartedServerWaitsLongerForTheReaders) {
+  InterleavedStore server;
+  ASSERT_OK(server.Restart());
+  server.simulator.RunFor(5 * server.options.rewrite_idle_time);
+  EXPECT_EQ(server.GetMovedSize(), 0);
+  server.simulator.RunFor(1min);
+  EXPECT_EQ(server.CountScatteredRuns(), 0);
+}
+
 TEST(LayoutOptimizerTest, FlashIsNotRewritten) {
   for (const DiskLimits limits : {DiskLimits{}, DiskLimits{100 * kMiB, 20'000}}) {
     InterleavedStore server(limits);
@@ -162,7 +171,7 @@ TEST(LayoutOptimizerTest, APowerLossAtAnyStepLosesNothing) {
     // The log has too few segments for two copies of the data.
     InterleavedStore server(kArrayLimits, seed, /*capacity=*/10 * kMiB);
     for (int crash_count = 0; crash_count < 6; ++crash_count) {
-      server.simulator.RunFor(2s + server.simulator.random().GenerateBetween(0ms, 60ms));
+      server.simulator.RunFor(12s + server.simulator.random().GenerateBetween(0ms, 60ms));
       server.LosePower();
       ASSERT_OK(server.Restart());
       EXPECT_FALSE(server.store->HasLostRecords());
