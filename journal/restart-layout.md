@@ -138,7 +138,7 @@ for each writer also start and end within runs, which bounds them at about 87%.
 
 | Workload | Before | After |
 |---|---|---|
-| 3,040 readers of a rewritten checkpoint of 16 calls, no parity; alternating | 37, 42% | 84, 84% |
+| 3,040 readers of a rewritten checkpoint of 16 calls, no parity; alternating | 37, 42, 42% | 84, 84, 84% |
 | Its operations for each MiB; bytes read for each byte | 10.8; 1.8 | 4.7; 1.08 |
 | Cold restart of 4,000 readers, 6 calls, parity, 0 to 20 s after the servers are healthy | 43, 66, 68, 53% | 92 to 95% in ten runs |
 | Its operations for each MiB | 5.8 to 9.2 | 2.3 |

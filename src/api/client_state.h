@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "api/io_thread.h"
+#include "api/file_follower.h"
 
 namespace stripeflow::internal {
 
@@ -16,6 +16,7 @@ class ClientState {
   // Reads the configuration and starts the first I/O thread.
   static Result<std::shared_ptr<ClientState>> Create(const ClientOptions& options);
 
+  EventLoop& loop() const { return thread_->loop(); }
   bool accepts_lost_size() const { return accepts_lost_size_; }
   // EBADF in a forked child.
   Status CheckProcess() const;
@@ -56,6 +57,7 @@ class OpenFileState {
  public:
   std::shared_ptr<ClientState> client;
   EngineFilePtr file;
+  std::shared_ptr<FileFollower> follower;
   FileId id = 0;
   bool can_write = false;
 };

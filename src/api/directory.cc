@@ -34,6 +34,7 @@ Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bo
                       const CreateReply* found = nullptr) {
   auto state = std::make_shared<OpenFileState>();
   state->client = std::move(client);
+  state->follower = std::make_shared<FileFollower>(state->client->loop());
   state->id = handle.id;
   state->can_write = can_write;
   SF_ASSIGN_OR_RETURN(state->file, ClientEngine::OpenFile(std::move(handle)));

@@ -20,19 +20,40 @@ Task<T> RunTransfer(IoThread& thread, std::uint64_t size, Task<T> task) {
   co_return co_await task;
 }
 
-// Starts `modify(thread, file, deadline)`, whose success is reported as `byte_count`.
+// Starts `query(thread, file, deadline)`, which transfers up to `byte_count` bytes.
+template <typename Query>
+Operation StartQuery(const OpenFileState& state, const CallOptions& options,
+                     CompletionHandler on_done, std::uint64_t byte_count, Query query) {
+  return state.client->Start(
+      [file = state.file, follower = state.follower, deadline = state.client->GetDeadline(options),
+       byte_count, query = std::move(query)](IoThread& thread) {
+        const auto call = [&](EngineFilePtr current) {
+          return query(thread, std::move(current), deadline);
+        };
+        return RunTransfer(thread, byte_count, follower->RunQuery(thread, file, deadline, call));
+      },
+      std::move(on_done));
+}
+
+// Starts `modify(thread, file, deadline)`, whose success is reported as `byte_count`. It changes at
+// most the bytes of `span`.
 template <typename Modify>
 Operation StartModification(const OpenFileState& state, const CallOptions& options,
-                            CompletionHandler on_done, std::uint64_t byte_count, Modify modify) {
+                            CompletionHandler on_done, std::uint64_t byte_count, Extent span,
+                            Modify modify) {
   if (!state.can_write) {
     return state.client->Start([id = state.id](IoThread&) { return RejectReadOnly(id); },
                                std::move(on_done));
   }
   return state.client->Start(
-      [file = state.file, deadline = state.client->GetDeadline(options), byte_count,
-       modify = std::move(modify)](IoThread& thread) mutable {
-        return internal::ReturnOnSuccess(
-            RunTransfer(thread, byte_count, modify(thread, file, deadline)), byte_count);
+      [file = state.file, follower = state.follower, deadline = state.client->GetDeadline(options),
+       byte_count, span, modify = std::move(modify)](IoThread& thread) {
+        const auto call = [&](EngineFilePtr current) {
+          return internal::ReturnOnSuccess(modify(thread, std::move(current), deadline),
+                                           byte_count);
+        };
+        return RunTransfer(thread, byte_count,
+                           follower->RunModification(thread, file, deadline, span, call));
       },
       std::move(on_done));
 }
@@ -98,36 +119,34 @@ Status File::Extend(std::uint64_t size, const CallOptions& options) const {
 Operation File::WriteAsync(std::vector<WriteExtent> extents, const CallOptions& options,
                            CompletionHandler on_done) const {
   const std::uint64_t byte_count = client::GetTotalSize(extents);
-  return StartModification(*state_, options, std::move(on_done), byte_count,
-                           [extents = std::move(extents)](IoThread& thread, EngineFilePtr file,
-                                                          TimePoint deadline) mutable {
-                             return thread.engine().Write(std::move(file), std::move(extents),
-                                                          deadline);
-                           });
+  const Extent span = client::GetWriteSpan(extents);
+  return StartModification(
+      *state_, options, std::move(on_done), byte_count, span,
+      [extents = std::move(extents)](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
+        return thread.engine().Write(std::move(file), extents, deadline);
+      });
 }
 
 Operation File::ReadAsync(std::vector<ReadExtent> extents, const CallOptions& options,
                           CompletionHandler on_done) const {
-  return state_->client->Start(
-      [file = state_->file, extents = std::move(extents),
-       deadline = state_->client->GetDeadline(options)](IoThread& thread) mutable {
-        const std::uint64_t size = client::GetTotalSize(extents);
-        return RunTransfer(thread, size, thread.engine().Read(file, std::move(extents), deadline));
-      },
-      std::move(on_done));
+  const std::uint64_t byte_count = client::GetTotalSize(extents);
+  return StartQuery(
+      *state_, options, std::move(on_done), byte_count,
+      [extents = std::move(extents)](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
+        return thread.engine().Read(std::move(file), extents, deadline);
+      });
 }
 
 Operation File::GetSizeAsync(const CallOptions& options, CompletionHandler on_done) const {
-  return state_->client->Start(
-      [file = state_->file, deadline = state_->client->GetDeadline(options)](IoThread& thread) {
-        return thread.engine().GetSize(file, deadline);
-      },
-      std::move(on_done));
+  return StartQuery(*state_, options, std::move(on_done), 0,
+                    [](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
+                      return thread.engine().GetSize(std::move(file), deadline);
+                    });
 }
 
 Operation File::TruncateAsync(std::uint64_t size, const CallOptions& options,
                               CompletionHandler on_done) const {
-  return StartModification(*state_, options, std::move(on_done), 0,
+  return StartModification(*state_, options, std::move(on_done), 0, {0, kMaxFileSize},
                            [size](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
                              return thread.engine().Truncate(std::move(file), size, deadline);
                            });
@@ -135,7 +154,7 @@ Operation File::TruncateAsync(std::uint64_t size, const CallOptions& options,
 
 Operation File::ExtendAsync(std::uint64_t size, const CallOptions& options,
                             CompletionHandler on_done) const {
-  return StartModification(*state_, options, std::move(on_done), 0,
+  return StartModification(*state_, options, std::move(on_done), 0, {},
                            [size](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
                              return thread.engine().Extend(std::move(file), size, deadline);
                            });

@@ -5,6 +5,7 @@
 #include "base/scope_exit.h"
 #include "client/cache/read_ahead.h"
 #include "client/connections/server_request.h"
+#include "client/extent_list.h"
 #include "client/file_queries.h"
 #include "client/read/read_call.h"
 #include "client/size/file_size.h"
@@ -50,13 +51,6 @@ Task<T> RunAndWaitForWatchers(Call& call, Task<T> change) {
   co_return result;
 }
 
-Extent GetSpan(const std::vector<WriteExtent>& extents) {
-  Extent span;
-  for (const WriteExtent& extent : extents)
-    span = GetSpanningExtent(span, {extent.offset, extent.data.size()});
-  return span;
-}
-
 }  // namespace
 
 ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
@@ -93,7 +87,7 @@ Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> ex
                                  TimePoint deadline, BufferAccess access) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline);
-  const Extent span = GetSpan(extents);
+  const Extent span = client::GetWriteSpan(extents);
   Task<Status> write = ReportFailure(call.file(), span, RunWrite(call, std::move(extents), access));
   co_return co_await call.Run(RunAndWaitForWatchers(call, std::move(write)));
 }
@@ -112,7 +106,7 @@ Task<Status> ClientEngine::WriteBack(EngineFilePtr file, std::vector<WriteExtent
                                      const WriteVersions* versions, TimePoint deadline) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline);
-  const Extent span = GetSpan(extents);
+  const Extent span = client::GetWriteSpan(extents);
   Task<Status> write = RunWrite(call, std::move(extents), BufferAccess::kExclusive, versions);
   if (versions == nullptr) co_return co_await call.Run(std::move(write));
   write = ReportFailure(call.file(), span, std::move(write));

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <map>
 
+#include "protocol/data_messages.h"
+
 namespace stripeflow::client {
 namespace {
 
@@ -61,6 +63,13 @@ ReadExtent ClipExtent(const ReadExtent& extent, std::uint64_t file_size) {
 }
 
 }  // namespace
+
+Extent GetWriteSpan(const std::vector<WriteExtent>& extents) {
+  Extent span;
+  for (const WriteExtent& extent : extents)
+    span = GetSpanningExtent(span, {extent.offset, extent.data.size()});
+  return span;
+}
 
 Result<std::vector<WriteExtent>> NormalizeWriteExtents(std::vector<WriteExtent> extents) {
   std::erase_if(extents, [](const WriteExtent& extent) { return extent.data.empty(); });

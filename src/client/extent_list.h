@@ -25,6 +25,9 @@ std::uint64_t GetTotalSize(const std::vector<ExtentType>& extents) {
   return size;
 }
 
+// The smallest extent that covers `extents`.
+Extent GetWriteSpan(const std::vector<WriteExtent>& extents);
+
 // Where extents overlap, the later one wins. Returns EFBIG for an extent past kMaxFileSize.
 Result<std::vector<WriteExtent>> NormalizeWriteExtents(std::vector<WriteExtent> extents);
 

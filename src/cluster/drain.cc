@@ -7,6 +7,7 @@
 #include "protocol/file_list_cursor.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/placement.h"
+#include "protocol/rebalance_messages.h"
 #include "tools/file_copy.h"
 #include "tools/file_tree.h"
 
@@ -83,18 +84,27 @@ Result<FileCopy> PlanCopy(FileSystem& cluster, const std::string& path, const Fi
 // Completes and sends `request`, whose `original` is fenced. It sets `request.copy` once the copy
 // is complete; an incomplete one is removed.
 Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::string& path,
-                      CopyOptions options, ReplaceFileRequest& request) {
+                      CopyOptions options, std::optional<std::uint64_t> claim_id,
+                      ReplaceFileRequest& request) {
   const EntryVersion fenced_version = GetEntryVersion(request.original);
   const Revision revision = fenced_version.entry_revision;
-  const MigrationState seal(MakeSealSequence(revision));
-  SF_ASSIGN_OR_RETURN(const MigrationState state, UpdateMigration(monitor, request.original, seal));
+  UpdateMigrationRequest seal{.file = request.original.id,
+                              .update = MigrationState(MakeSealSequence(revision)),
+                              .yields_to_writes = claim_id.has_value()};
+  SF_ASSIGN_OR_RETURN(const MigrationState state,
+                      UpdateMigration(monitor, request.original.layout, seal));
   // Its times must be from after the last write.
   SF_ASSIGN_OR_RETURN(request.original, LookUpFile(monitor, request.original.id));
-  if (state.GetSealSequence() != seal.GetSealSequence() ||
+  if (state.GetSealSequence() != seal.update.GetSealSequence() ||
       GetEntryVersion(request.original) != fenced_version) {
     return MakeError(EAGAIN, "it was renamed, linked or truncated, or another drain is using it");
   }
-  SF_ASSIGN_OR_RETURN(const FileCopy plan, PlanCopy(cluster, path, request.original));
+  SF_ASSIGN_OR_RETURN(FileCopy plan, PlanCopy(cluster, path, request.original));
+  if (claim_id) {
+    // A job may list or remove the file's directory meanwhile.
+    SF_ASSIGN_OR_RETURN(plan.target.directory, cluster.OpenDirectory("/", kRootDirectoryId));
+    plan.target.path = MakeTemporaryName(options.temporary_tag);
+  }
   options.take_copy = [&](std::unique_ptr<FileAccess> copy) { request.copy = *copy->GetId(); };
   SF_RETURN_IF_ERROR(CopyFiles({plan}, options));
 
@@ -106,27 +116,26 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::s
   originals.push_back(request.original.id);
   request.origin = {revision, std::move(originals), copy.layout,
                     plan.attributes.modification_time_ns, monitor.meta().clock().GetUnixTimeNs()};
-  SF_RETURN_IF_ERROR(UpdateMigration(monitor, copy, MigrationState(0, request.origin)));
-  SF_RETURN_IF_ERROR(UpdateMigration(monitor, request.original, seal, /*suspends_reads=*/true));
-  return monitor.CallMeta(request, kMigrationCallTimeout).status();
+  SF_RETURN_IF_ERROR(
+      UpdateMigration(monitor, copy.layout, {copy.id, MigrationState(0, request.origin)}));
+  seal.suspends_reads = true;
+  SF_RETURN_IF_ERROR(UpdateMigration(monitor, request.original.layout, seal));
+  if (!claim_id) return monitor.CallMeta(request, kMigrationCallTimeout).status();
+  return monitor.CallMeta(ReplaceClaimedFileRequest{request, *claim_id}, kMigrationCallTimeout)
+      .status();
 }
 
-Status TryMigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
-                      const CopyOptions& options) {
-  const ClusterSnapshot snapshot = monitor.TakeSnapshot(kSnapshotTimeout);
-  SF_RETURN_IF_ERROR(snapshot.metadata_status);
+Status ReplaceByCopy(ClusterMonitor& monitor, FileSystem& cluster, const ClusterSnapshot& snapshot,
+                     const ListedFile& file, const CopyOptions& options,
+                     std::optional<std::uint64_t> claim_id) {
   ReplaceFileRequest request;
   SF_ASSIGN_OR_RETURN(request.sealed_servers, ListIncarnations(snapshot, file.layout));
   SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, file.id));
-  SF_ASSIGN_OR_RETURN(const FileCopy plan, PlanCopy(cluster, file.path, original));
-  const std::uint64_t data_size =
-      QueryDataSize(monitor, snapshot.view, original, plan.attributes.size);
-  SF_RETURN_IF_ERROR(CheckRoomForCopy(snapshot, file, data_size));
   const FenceMigrationsRequest fence{GetEntryVersion(original), /*checks_replacement=*/true};
   SF_ASSIGN_OR_RETURN(request.original, monitor.CallMeta(fence, kMigrationCallTimeout));
 
   const std::uint64_t seal_sequence = MakeSealSequence(request.original.entry_revision);
-  const Status status = SealAndReplace(monitor, cluster, file.path, options, request);
+  const Status status = SealAndReplace(monitor, cluster, file.path, options, claim_id, request);
   if (status.ok()) return {};
   // The next drain removes a copy that stays.
   if (request.copy != 0) std::ignore = RemoveCopy(monitor, request.copy);
@@ -137,6 +146,40 @@ Status TryMigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const Listed
   }
   // A concurrent drain or a user has removed the copy.
   return {status.code() == ESTALE ? EAGAIN : status.code(), status.message()};
+}
+
+Status TryMigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
+                      const CopyOptions& options) {
+  const ClusterSnapshot snapshot = monitor.TakeSnapshot(kSnapshotTimeout);
+  SF_RETURN_IF_ERROR(snapshot.metadata_status);
+  // The size query would wait for an unhealthy server.
+  SF_RETURN_IF_ERROR(ListIncarnations(snapshot, file.layout));
+  SF_ASSIGN_OR_RETURN(const FileSizes sizes, QueryFileSizes(monitor, cluster, snapshot.view, file));
+  SF_RETURN_IF_ERROR(CheckRoomForCopy(snapshot, file, sizes.data_size));
+  return ReplaceByCopy(monitor, cluster, snapshot, file, options, std::nullopt);
+}
+
+CopyOptions MakeCopyOptions(const Layout& layout, std::string tag,
+                            const std::function<Status(std::uint64_t copied_size)>& on_progress) {
+  // The copy stays private until it has its owner.
+  return {.umask = 0077,
+          .stripe_size = layout.stripe_size,
+          .stripe_count = layout.stripe_count,
+          .temporary_tag = std::move(tag),
+          .on_progress = [&](std::uint64_t copied_size, std::uint64_t /*total*/) {
+            return on_progress(copied_size);
+          }};
+}
+
+// Returns ESTALE if the file is gone, and EAGAIN if it is in use.
+Status ExplainFailure(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
+                      const Status& status) {
+  if (status.ok()) return {};
+  if (Status lookup = LookUpFile(monitor, file.id).status(); lookup.code() == ESTALE) return lookup;
+  const bool is_in_use =
+      status.code() == kPreconditionError || status.code() == ENOENT || status.code() == ETXTBSY;
+  return Status(is_in_use ? EAGAIN : status.code(), status.message())
+      .WithContext("cannot migrate " + cluster.FormatPath(file.path));
 }
 
 }  // namespace
@@ -179,21 +222,33 @@ Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, ServerId server
                    const ListedFile& file,
                    const std::function<Status(std::uint64_t copied_size)>& on_progress,
                    SalvageReport* salvage) {
-  // The copy stays private until it has its owner.
-  const CopyOptions options{.umask = 0077,
-                            .stripe_size = file.layout.stripe_size,
-                            .stripe_count = file.layout.stripe_count,
-                            .temporary_tag = GetCopyTag(server),
-                            .salvage = salvage,
-                            .on_progress = [&](std::uint64_t copied_size, std::uint64_t /*total*/) {
-                              return on_progress(copied_size);
-                            }};
+  CopyOptions options = MakeCopyOptions(file.layout, GetCopyTag(server), on_progress);
+  options.salvage = salvage;
   const Status status = TryMigrateFile(monitor, cluster, file, options);
-  if (status.ok() || LookUpFile(monitor, file.id).status().code() == ESTALE) return {};
-  const bool is_in_use =
-      status.code() == kPreconditionError || status.code() == ENOENT || status.code() == ETXTBSY;
-  return Status(is_in_use ? EAGAIN : status.code(), status.message())
-      .WithContext("cannot migrate " + cluster.FormatPath(file.path));
+  return IgnoreError(ExplainFailure(monitor, cluster, file, status), ESTALE);
+}
+
+Result<FileSizes> QueryFileSizes(ClusterMonitor& monitor, FileSystem& cluster,
+                                 const ClusterView& view, const ListedFile& file) {
+  SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, file.id));
+  SF_ASSIGN_OR_RETURN(const FileCopy plan, PlanCopy(cluster, file.path, original));
+  const std::uint64_t size = plan.attributes.size;
+  return FileSizes{size, QueryDataSize(monitor, view, original, size)};
+}
+
+Status MoveClaimedFile(ClusterMonitor& monitor, FileSystem& cluster,
+                       const ClusterSnapshot& snapshot, const ListedFile& file,
+                       const ClaimedMove& move) {
+  CopyOptions options = MakeCopyOptions(file.layout, kRebalanceTag, move.on_progress);
+  options.stripe_count = move.stripe_count;
+  options.accepts_target = [&](const FileAttributes& copy) {
+    Layout layout = file.layout;
+    layout.stripe_count = copy.stripe_count;
+    layout.servers = copy.servers;
+    return move.accepts_layout(layout);
+  };
+  const Status status = ReplaceByCopy(monitor, cluster, snapshot, file, options, move.claim_id);
+  return ExplainFailure(monitor, cluster, file, status);
 }
 
 }  // namespace stripeflow

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_monitor.h"
+#include "cluster/space_balance.h"
 #include "tools/file_system.h"
 #include "tools/salvage.h"
 
@@ -32,5 +33,23 @@ Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, ServerId server
                    const ListedFile& file,
                    const std::function<Status(std::uint64_t copied_size)>& on_progress,
                    SalvageReport* salvage = nullptr);
+
+// Returns EAGAIN if the file was renamed or unlinked meanwhile.
+Result<FileSizes> QueryFileSizes(ClusterMonitor& monitor, FileSystem& cluster,
+                                 const ClusterView& view, const ListedFile& file);
+
+struct ClaimedMove {
+  std::uint64_t claim_id = 0;
+  std::uint32_t stripe_count = 0;
+  // These two run on any thread. See CopyOptions.
+  std::function<bool(const Layout& copy_layout)> accepts_layout;
+  std::function<Status(std::uint64_t copied_size)> on_progress;
+};
+
+// MigrateFile, for a rebalance. A write aborts it instead of failing, and so does an open on a
+// mount; it then returns EAGAIN. It returns ESTALE if the file was removed.
+Status MoveClaimedFile(ClusterMonitor& monitor, FileSystem& cluster,
+                       const ClusterSnapshot& snapshot, const ListedFile& file,
+                       const ClaimedMove& move);
 
 }  // namespace stripeflow

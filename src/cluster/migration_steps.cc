@@ -54,6 +54,7 @@ Result<FileInfo> FenceMigration(ClusterMonitor& monitor, FileId id, std::uint64_
 std::string GetCopyTag(ServerId server) { return fmt::format("{}{}-", kTagPrefix, server); }
 
 bool IsCopyName(const std::string& name) {
+  if (IsTemporaryName(name, kRebalanceTag)) return true;
   const std::size_t index = name.find(kTagPrefix);
   if (index == std::string::npos) return false;
   ServerId server = 0;
@@ -65,12 +66,11 @@ Result<FileInfo> LookUpFile(ClusterMonitor& monitor, FileId id) {
   return monitor.CallMeta(LookupRequest{.path = {id}}, kMigrationCallTimeout);
 }
 
-Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const FileInfo& file,
-                                       const MigrationState& update, bool suspends_reads) {
+Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const Layout& layout,
+                                       const UpdateMigrationRequest& request) {
   const TimePoint deadline = monitor.loop().Now() + kMigrationCallTimeout;
   for (;; std::this_thread::sleep_for(kRetryDelay)) {
-    auto state =
-        TryUpdateMigration(monitor, file.layout, {file.id, update, suspends_reads}, deadline);
+    auto state = TryUpdateMigration(monitor, layout, request, deadline);
     if (state.status().code() != kRetryError || monitor.loop().Now() >= deadline) return state;
   }
 }
@@ -79,7 +79,7 @@ Status UnsealFile(ClusterMonitor& monitor, FileId id, std::uint64_t seal_sequenc
   const Result<FileInfo> file = FenceMigration(monitor, id, seal_sequence);
   if (!file.ok()) return IgnoreError(file.status(), ESTALE);
   const MigrationState update(seal_sequence + 1);
-  return IgnoreError(UpdateMigration(monitor, *file, update).status(), ESTALE);
+  return IgnoreError(UpdateMigration(monitor, file->layout, {id, update}).status(), ESTALE);
 }
 
 Status RemoveCopy(ClusterMonitor& monitor, FileId id) {

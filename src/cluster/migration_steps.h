@@ -10,14 +10,15 @@ inline constexpr Duration kMigrationCallTimeout = 1min;
 
 // For the temporary names of the copies that the drain of `server` makes.
 std::string GetCopyTag(ServerId server);
-// Whether `name` is such a name, for any server.
+inline constexpr const char* kRebalanceTag = "rebalance-";
+// Whether `name` is such a name, for any server or for a rebalance.
 bool IsCopyName(const std::string& name);
 
 Result<FileInfo> LookUpFile(ClusterMonitor& monitor, FileId id);
 
-// Merges `update` into the state of `file` on all its servers, and returns their merged states.
-Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const FileInfo& file,
-                                       const MigrationState& update, bool suspends_reads = false);
+// Sends `request` to all servers of `layout`, and returns their merged states.
+Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const Layout& layout,
+                                       const UpdateMigrationRequest& request);
 
 // Ends the seal `seal_sequence`, after it has made sure that its migration cannot replace the file.
 // Succeeds if the file is deleted.

@@ -12,6 +12,7 @@
 #include "fuse/connection/request_reader.h"
 #include "fuse/data/leased_block_table.h"
 #include "fuse/data/staged_write_table.h"
+#include "fuse/inodes/claim_table.h"
 #include "fuse/io_uring/ring_detector.h"
 #include "fuse/jobs/load_recorder.h"
 #include "fuse/mount_options.h"
@@ -49,6 +50,7 @@ class Mount {
   fuse_session* session() { return session_.get(); }
   // Null unless the kernel runs libaio and io_uring calls concurrently.
   AsyncIo* async_io() { return async_io_.get(); }
+  ClaimTable& claims() { return claims_; }
   DirectoryPermissions& directories() { return directories_; }
   QuotaTable& quotas() { return quotas_; }
   JobTable& jobs() { return jobs_; }
@@ -79,6 +81,7 @@ class Mount {
   std::unique_ptr<AsyncIo> async_io_;
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   StagedWriteTable staged_writes_{clock_};
+  ClaimTable claims_;
   DirectoryPermissions directories_;
   NamespaceHints hints_;
   KernelDirectories kernel_directories_;

@@ -7,6 +7,7 @@
 #include "fuse/connection/handshake.h"
 #include "fuse/jobs/load_reporter.h"
 #include "fuse/mount.h"
+#include "fuse/operations/claim_operations.h"
 #include "fuse/operations/job_operations.h"
 #include "fuse/operations/orphan_operations.h"
 #include "mount_protocol/system_call.h"
@@ -48,7 +49,10 @@ void Shard::Start() {
     std::ignore = job_executor_.EnsureThread();
     periodic_tasks_.Spawn(MonitorOpenFiles());
     periodic_tasks_.Spawn(RunMaintenance());
-    if (this == &mount_.GetNamespaceShard()) periodic_tasks_.Spawn(ReportLoadPeriodically(*this));
+    if (this == &mount_.GetNamespaceShard()) {
+      periodic_tasks_.Spawn(ReportLoadPeriodically(*this));
+      periodic_tasks_.Spawn(AnswerClaimsPeriodically(*this));
+    }
     loop_->Run();
     const Status status = loop_->RunTask(Shutdown());
     if (!status.ok()) spdlog::warn("cannot close the session: {}", status.message());
@@ -154,6 +158,7 @@ Task<Status> Shard::Shutdown() {
     co_await SleepFor(*loop_, 1ms);
   }
   if (!flush.is_done()) spdlog::error("stopping before all open files were flushed");
+  if (this == &mount_.GetNamespaceShard()) co_await UnregisterMount(*this);
   co_return co_await link_.session().Close(loop_->Now() + kCloseSessionTimeout);
 }
 

@@ -19,6 +19,7 @@
 #include "meta/membership/unfit_servers.h"
 #include "meta/namespace/append_versions.h"
 #include "meta/namespace/file_attributes.h"
+#include "meta/namespace/file_claims.h"
 #include "meta/namespace/file_id_floor.h"
 #include "meta/namespace/file_queries.h"
 #include "meta/namespace/migration_manager.h"
@@ -67,7 +68,8 @@ constexpr bool kNeedsWitnesses =
               FileIdFloorRequest, ProgressBarrierRequest, ShutDownRequest, SetDrainingRequest,
               UpdateDomainRequest, ReportSpaceRequest, ReportFreeSpaceRequest,
               ReportUnreachableRequest, OpenSessionRequest, CloseSessionRequest,
-              ReleaseOrphanRequest, UpdateWitnessesRequest>;
+              ReleaseOrphanRequest, UpdateWitnessesRequest, GetClaimRequest, AnswerClaimRequest,
+              ListMountsRequest, ForgetMountRequest, FindMovedFileRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -255,6 +257,16 @@ class RunningService final : public MetaService {
         });
     RouteOperation<RegisterCopyRequest>("register_copy", RegisterCopy);
     RouteOperation<CheckNotMigratedRequest>("check_not_migrated", CheckNotMigrated);
+    RouteOperation<PublishClaimRequest>("publish_claim", PublishClaim);
+    RouteOperation<GetClaimRequest>("get_claim", GetClaim);
+    RouteOperation<AnswerClaimRequest>("answer_claim", AnswerClaim);
+    RouteOperation<KeepFileRequest>("keep_file", KeepFile);
+    RouteOperation<ListMountsRequest>("list_mounts", ListMounts);
+    RouteOperation<ForgetMountRequest>("forget_mount", ForgetMount);
+    RouteOperation<ReplaceClaimedFileRequest>(
+        "replace_claimed_file",
+        std::bind_front(&MigrationManager::ReplaceClaimedFile, &migrations_));
+    RouteOperation<FindMovedFileRequest>("find_moved_file", FindMovedFile);
   }
 
   void RouteFormatCalls() {

@@ -16,7 +16,9 @@ struct UpdateMigrationRequest {
   MigrationState update;
   // With a seal: reads wait until it ends, and the reply until the mounts have dropped their pages.
   bool suspends_reads = false;
-  SF_FIELDS(file, update, suspends_reads)
+  // With a seal: a write aborts the migration and waits for that, instead of failing.
+  bool yields_to_writes = false;
+  SF_FIELDS(file, update, suspends_reads, yields_to_writes)
 };
 
 struct ListedMigration {

@@ -22,6 +22,7 @@ constexpr std::size_t kBlockConcurrency = 32;
 constexpr std::size_t kSmallFileSize = kCopyBlockSize * kBlockConcurrency / kMetadataConcurrency;
 // Shorter runs of zeros are written, because each hole splits a call.
 constexpr std::size_t kMinHoleSize = 1 * kMiB;
+constexpr int kMaxCreationCount = 16;
 
 bool IsZero(ByteView data) {
   return data.front() == std::byte{0} &&
@@ -75,15 +76,23 @@ class ReplacementFile {
     if (existing.ok() && S_ISREG(existing->mode)) replaced_attributes_ = *existing;
     // The permissions of an existing target may be stricter than the source's.
     const std::uint32_t mask = existing.ok() ? 0077 : options_.umask;
-    auto file = file_system().Open(path_, {.can_write = true,
-                                           .creates = true,
-                                           .is_exclusive = true,
-                                           .mode = copy_.attributes.mode & 0777 & ~mask,
-                                           .stripe_size = options_.stripe_size,
-                                           .stripe_count = options_.stripe_count});
-    if (!file.ok()) return file.status().WithContext("cannot create " + copy_.target.ToString());
-    file_ = std::move(*file);
-    return {};
+    for (int count = 0; count < kMaxCreationCount; ++count) {
+      auto file = file_system().Open(path_, {.can_write = true,
+                                             .creates = true,
+                                             .is_exclusive = true,
+                                             .mode = copy_.attributes.mode & 0777 & ~mask,
+                                             .stripe_size = options_.stripe_size,
+                                             .stripe_count = options_.stripe_count});
+      if (!file.ok()) return file.status().WithContext("cannot create " + copy_.target.ToString());
+      file_ = std::move(*file);
+      if (!options_.accepts_target) return {};
+      SF_ASSIGN_OR_RETURN(const FileAttributes attributes, file_system().LookUp(path_));
+      if (options_.accepts_target(attributes)) return {};
+      SF_RETURN_IF_ERROR(file_system().Unlink(path_));
+      file_.reset();
+    }
+    return MakeError(kRejectedTargetError, "none of creation_count={} layouts suits the copy",
+                     kMaxCreationCount);
   }
 
   // Thread-safe.

@@ -11,6 +11,9 @@ namespace stripeflow {
 
 struct FileCopy;
 
+// CopyOptions::accepts_target has refused every new file.
+inline constexpr int kRejectedTargetError = ERANGE;
+
 struct CopyOptions {
   // Copies the exact mode and the times, instead of the permission bits less `umask`.
   bool preserves_attributes = false;
@@ -19,6 +22,8 @@ struct CopyOptions {
   std::uint32_t stripe_size = 0;
   std::uint32_t stripe_count = 0;
   std::string temporary_tag;  // For MakeTemporaryName.
+  // If set, a new file that it refuses is removed and created again, a few times.
+  std::function<bool(const FileAttributes& target)> accepts_target;
   // If set, it gets each complete copy under its temporary name, and must rename or remove it.
   std::function<void(std::unique_ptr<FileAccess> copy)> take_copy;
   // If set, CopyPaths passes it each file that is its own target, instead of copying that file.

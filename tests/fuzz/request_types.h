@@ -26,6 +26,7 @@
 #include "protocol/pin_messages.h"
 #include "protocol/purge_messages.h"
 #include "protocol/query_messages.h"
+#include "protocol/rebalance_messages.h"
 #include "protocol/rebuild_messages.h"
 #include "protocol/relay_messages.h"
 #include "protocol/shard_messages.h"
@@ -70,7 +71,9 @@ using MetaRequests = std::tuple<
     PublishPositionRequest, ExchangeEtcdPositionRequest, UpdateWitnessesRequest,
     AllowUnlistedCopiesRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest,
     RecordAppendVersionsRequest, FindLaterAppendRequest, GetSupportedFormatsRequest,
-    GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest, ReportFreeSpaceRequest>;
+    GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest, ReportFreeSpaceRequest,
+    PublishClaimRequest, GetClaimRequest, AnswerClaimRequest, KeepFileRequest, ListMountsRequest,
+    ForgetMountRequest, ReplaceClaimedFileRequest, FindMovedFileRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

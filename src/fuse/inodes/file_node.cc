@@ -159,7 +159,8 @@ bool FileNode::UpdatePermissions(const FileInfo& info) {
   return true;
 }
 
-void FileNode::RecordModeQuery(TimePoint start_time) const {
+void FileNode::RecordModeQuery(TimePoint start_time) {
+  lookup_time = std::max(lookup_time, start_time);
   file->mode_tracker->RecordMode(permissions_.mode, start_time);
 }
 

@@ -133,7 +133,7 @@ class FileNode {
   // Returns whether they have changed.
   bool UpdatePermissions(const FileInfo& info);
   // Call it after UpdatePermissions, for a request that was sent after `start_time`.
-  void RecordModeQuery(TimePoint start_time) const;
+  void RecordModeQuery(TimePoint start_time);
   // Await it before each getattr reply to a caller outside the mount's PID namespace, whose groups
   // and capabilities only the kernel can check.
   Task<> RefreshKernelPermissions();
@@ -146,6 +146,7 @@ class FileNode {
   std::string name;                   // For messages.
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
+  TimePoint lookup_time = TimePoint::min();  // No copy had replaced the file by then.
   std::shared_ptr<FileCreation> creation;
   bool was_looked_up = false;
   std::size_t open_count = 0;

@@ -6,6 +6,7 @@
 #include "fuse/callers/caller.h"
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/claim_operations.h"
 #include "fuse/operations/data_operations.h"
 #include "fuse/operations/lock_operations.h"
 #include "fuse/operations/orphan_operations.h"
@@ -174,6 +175,7 @@ void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const F
 // Opens a file that may have data. `created` is set for a create request.
 Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNode> node, int flags,
                           JobSettings job, const FileInfo* created) {
+  SF_CO_RETURN_IF_ERROR(co_await PreventReplacement(shard, *node));
   node->kernel_size.RecordOpener(KernelSize::IsLimitedWriter(request.caller().pid, flags));
   const Handle& handle = OpenHandle(shard, request.caller().pid, node,
                                     MakeHandle(shard, node->last_info(), flags, std::move(job)));
@@ -211,6 +213,8 @@ Task<Status> OpenCreated(Shard& shard, Request& request, NewFile file) {
   if (thread_id != 0) node->creation = file.creation;
   if (NeedsBackingFile(file.flags))
     SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach(std::move(file.backing_id)));
+  node->RecordModeQuery(file.start_time);
+  SF_CO_RETURN_IF_ERROR(co_await PreventReplacement(shard, *node));
   const bool is_limited_writer = KernelSize::IsLimitedWriter(thread_id, file.flags);
   const Handle& handle = OpenFirstHandle(shard, node, file, is_limited_writer,
                                          MakeHandle(shard, file.info, file.flags, file.job));
@@ -223,7 +227,8 @@ Task<Status> OpenCreated(Shard& shard, Request& request, NewFile file) {
 void OpenUncommitted(Mount& mount, Request& request, NewFile file) {
   Shard& owner = mount.GetShard(file.info.id);
   // The kernel opens a backing file through the file's shard, under the same lock.
-  if (NeedsBackingFile(file.flags) ||
+  // Once the mount is registered, it sees the handle when it answers any claim of the file.
+  if (NeedsBackingFile(file.flags) || !mount.claims().IsRegistered() ||
       !ClientEngine::OpenFile({file.info.id, file.info.layout}).ok())
     return owner.Submit(std::move(request), OpenCreated, std::move(file));
   const bool is_limited_writer = KernelSize::IsLimitedWriter(request.caller().pid, file.flags);

@@ -1,6 +1,7 @@
 #include "meta/namespace/migration_manager.h"
 
 #include "meta/locks/lock_pages.h"
+#include "meta/namespace/file_claims.h"
 #include "meta/placement/pool_records.h"
 #include "meta/restore/rollback_guard.h"
 #include "meta/restore/skipped_files.h"
@@ -152,6 +153,13 @@ Task<Result<EmptyReply>> MigrationManager::ReplaceFile(Operation& operation,
   co_return EmptyReply();
 }
 
+Task<Result<EmptyReply>> MigrationManager::ReplaceClaimedFile(
+    Operation& operation, const ReplaceClaimedFileRequest& request) {
+  const FileId original = request.replacement.original.id;
+  SF_CO_RETURN_IF_ERROR(co_await RecordClaimedMove(operation, request.claim_id, original));
+  co_return co_await ReplaceFile(operation, request.replacement);
+}
+
 Task<Status> MigrationManager::PruneRecords(Operation& operation) {
   const KeyRange range = kMigratedFiles.GetRange(next_pruned_id_, kPrunedKeyCount);
   SF_CO_ASSIGN_OR_RETURN(const auto pruned, co_await pager_.ReadPage(operation.store(), range));
@@ -162,6 +170,7 @@ Task<Status> MigrationManager::PruneRecords(Operation& operation) {
     SF_CO_ASSIGN_OR_RETURN(const auto result, co_await operation.store().Execute(read));
     if (result.ranges[0].entries.empty() && result.ranges[1].entries.empty()) {
       operation.Delete(entry.key);
+      operation.Delete(kMovedFiles.GetKey(kMigratedFiles.ParseId(entry.key)));
     }
   }
   next_pruned_id_ = page.has_more ? kMigratedFiles.ParseId(page.entries.back().key) + 1 : 0;

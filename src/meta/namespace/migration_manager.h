@@ -2,16 +2,18 @@
 
 #include "meta/key_value/range_pager.h"
 #include "meta/namespace/directory_tree.h"
-#include "protocol/migration_messages.h"
+#include "protocol/rebalance_messages.h"
 
 namespace stripeflow::meta {
 
-// Replaces files by the copies that a drain has made.
+// Replaces files by the copies that a drain or a rebalance has made.
 class MigrationManager {
  public:
   explicit MigrationManager(DirectoryTree& tree) : tree_(tree) {}
 
   Task<Result<EmptyReply>> ReplaceFile(Operation& operation, const ReplaceFileRequest& request);
+  Task<Result<EmptyReply>> ReplaceClaimedFile(Operation& operation,
+                                              const ReplaceClaimedFileRequest& request);
   Task<Result<EmptyReply>> AbortMigration(Operation& operation,
                                           const AbortMigrationRequest& request);
   Task<Status> ApplyStagedReplacements(OperationRunner& runner);

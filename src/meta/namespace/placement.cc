@@ -13,7 +13,6 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr std::uint32_t kDefaultStripeSize = 64 * kKiB;
-constexpr std::uint32_t kDefaultStripeCount = 64;
 
 // A delegate; with parity also the holders, and another for when one is slow.
 std::size_t GetSpareCount(const ClusterView& view) {

@@ -4,6 +4,8 @@
 
 namespace stripeflow::meta {
 
+inline constexpr std::uint32_t kDefaultStripeCount = 64;
+
 // Places the new file `id` on the servers that are live and not draining. A `stripe_size` or
 // `stripe_count` of 0 selects the default. kMetaUnavailableError if there are too few servers for
 // the cluster's redundancy.

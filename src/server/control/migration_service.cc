@@ -27,7 +27,8 @@ Task<Result<MigrationState>> UpdateMigration(const ServerContext& context, Sessi
                         origin.originals.size(), origin.layout.servers.size());
   }
   if (request.update.IsSealed()) {
-    context.seals.AddSeal(request.file, request.update.GetSealSequence(), session);
+    context.seals.AddSeal(request.file, request.update.GetSealSequence(), session,
+                          request.yields_to_writes);
     if (request.suspends_reads) {
       context.seals.SuspendReads(request.file, request.update.GetSealSequence());
       co_await RevokeCachedState(context, request.file, session->id());

@@ -15,9 +15,15 @@ constexpr Duration kMaxSuspensionTime = 2 * kNoticeTimeout;
 
 }  // namespace
 
-void SealTable::AddSeal(FileId file, std::uint64_t sequence, SessionPtr session) {
+Status SealTable::Seal::CheckNotMoved(FileId file) const {
+  if (!yields_to_writes || abort_error_code != ESTALE) return {};
+  return MakeError(ESTALE, "file={} was moved to other servers, or deleted", file);
+}
+
+void SealTable::AddSeal(FileId file, std::uint64_t sequence, SessionPtr session,
+                        bool yields_to_writes) {
   Seal& seal = seals_[file];
-  if (sequence >= seal.sequence) seal = {sequence, std::move(session)};
+  if (sequence >= seal.sequence) seal = {sequence, std::move(session), yields_to_writes};
   if (poller_.size() == 0) poller_.Spawn(PollSeals());
 }
 
@@ -29,8 +35,10 @@ void SealTable::SuspendReads(FileId file, std::uint64_t sequence) {
 
 Status SealTable::CheckReadable(FileId file) {
   const auto found = seals_.find(file);
-  if (found == seals_.end() || !found->second.suspension_time) return {};
+  if (found == seals_.end()) return {};
   Seal& seal = found->second;
+  SF_RETURN_IF_ERROR(seal.CheckNotMoved(file));
+  if (!seal.suspension_time) return {};
   if (meta_.loop().Now() >= *seal.suspension_time + kMaxSuspensionTime) seal.session = nullptr;
   return MakeError(kRetryError, "file={} is being replaced by its copy", file);
 }
@@ -43,10 +51,13 @@ void SealTable::NoteState(FileId file, const FileState& state) {
   if (state.is_deleted || (!state.migration.IsSealed() && !may_be_pending)) seals_.erase(found);
 }
 
-Status SealTable::CheckWritable(FileId file) const {
+Status SealTable::CheckWritable(FileId file) {
   const auto found = seals_.find(file);
   if (found == seals_.end()) return {};
-  if (found->second.IsAbandoned() && !found->second.is_abort_refused) {
+  Seal& seal = found->second;
+  if (seal.yields_to_writes) seal.session = nullptr;
+  SF_RETURN_IF_ERROR(seal.CheckNotMoved(file));
+  if (seal.IsAbandoned() && seal.abort_error_code == 0) {
     return MakeError(kRetryError, "file={} is being unsealed after an interrupted migration", file);
   }
   return MakeError(EROFS, "the file is being migrated from a draining server; open it again later");
@@ -66,9 +77,10 @@ Task<> SealTable::PollSeals() {
       const int code = (co_await UnsealIfAbandoned(file)).code();
       if (const auto found = seals_.find(file); found != seals_.end()) {
         Seal& seal = found->second;
-        seal.is_abort_refused = seal.IsAbandoned() && (code == ESTALE || code == EROFS);
+        const bool is_refused = seal.IsAbandoned() && (code == ESTALE || code == EROFS);
+        seal.abort_error_code = is_refused ? code : 0;
         // The seal stays, but no migration depends on the suspension any more.
-        if (seal.is_abort_refused) seal.suspension_time.reset();
+        if (is_refused) seal.suspension_time.reset();
       }
       next = seals_.upper_bound(file);
     }

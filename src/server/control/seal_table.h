@@ -16,7 +16,8 @@ class SealTable {
   SealTable(MetaClient& meta, Store& store) : meta_(meta), store_(store) {}
 
   // Call it before the append of the seal with `sequence`, which has arrived on `session`.
-  void AddSeal(FileId file, std::uint64_t sequence, SessionPtr session);
+  void AddSeal(FileId file, std::uint64_t sequence, SessionPtr session,
+               bool yields_to_writes = false);
   // Call it for a file whose stored state has a seal.
   void NoteStoredSeal(FileId file) { AddSeal(file, 0, nullptr); }
   // Makes CheckReadable fail while the seal with `sequence` lasts.
@@ -27,19 +28,21 @@ class SealTable {
   void NoteState(FileId file, const FileState& state);
 
   // Call it before the append of a client's record, without suspending in between. It returns
-  // kRetryError for a file that is about to be unsealed.
-  Status CheckWritable(FileId file) const;
+  // kRetryError for a file that is about to be unsealed, as one with a yielding seal then is.
+  Status CheckWritable(FileId file);
   // Whether a client's record may be acknowledged: it is durable and precedes any seal of `file`.
   Status CheckCommit(FileId file, const Result<Commit>& commit);
 
  private:
   struct Seal {
     bool IsAbandoned() const { return !session || !session->is_open(); }
+    Status CheckNotMoved(FileId file) const;
 
     std::uint64_t sequence = 0;
     SessionPtr session;
+    bool yields_to_writes = false;
     std::optional<TimePoint> suspension_time;  // Of the reads.
-    bool is_abort_refused = false;             // By the metadata service, at the last attempt.
+    int abort_error_code = 0;  // If the metadata service has refused the last attempt.
   };
 
   Task<> PollSeals();

@@ -1,0 +1,84 @@
+#include "api/file_follower.h"
+
+#include "base/scope_exit.h"
+#include "client/call.h"
+#include "protocol/rebalance_messages.h"
+
+namespace stripeflow::internal {
+
+EngineFilePtr FileFollower::GetCurrentFile(const EngineFilePtr& opened) const {
+  if (!copy_) return opened;
+  return opened->fence ? ClientEngine::AddFence(copy_, opened->fence) : copy_;
+}
+
+Task<bool> FileFollower::FollowMove(IoThread& thread, EngineFilePtr file, Status status,
+                                    TimePoint deadline) {
+  if (status.code() != ESTALE && status.code() != EROFS) co_return false;
+  const FindMovedFileRequest request{file->handle.id};
+  const auto has_later_copy = [&] { return copy_ && copy_->handle.id != request.file; };
+  if (has_later_copy()) co_return true;
+  const Result<FileInfo> info = co_await thread.meta().Call(request, deadline);
+  if (!info.ok()) co_return false;
+  const Result<EngineFilePtr> copy =
+      ClientEngine::OpenFile({info->id, info->layout, file->handle.accepts_lost_size});
+  if (!copy.ok()) co_return false;
+  (*copy)->clock->ObserveRecord(*info);
+  co_await thread.engine().LoadWriteTime(*copy);
+  if (!has_later_copy()) {
+    copy_ = *copy;
+    last_outdated_sequence_ = last_started_sequence_;
+  }
+  co_return true;
+}
+
+Task<> FileFollower::WaitForModifications(std::uint64_t sequence) {
+  while (!modifications_.empty() && modifications_.begin()->first <= sequence)
+    co_await modification_ended_.Wait();
+}
+
+Task<FileFollower::Outcome> FileFollower::RunQuery(IoThread& thread, EngineFilePtr opened,
+                                                   TimePoint deadline, FileCall call) {
+  while (true) {
+    const EngineFilePtr file = GetCurrentFile(opened);
+    Outcome outcome = co_await call(file);
+    if (outcome.ok()) co_return outcome;
+    const bool is_moved = co_await FollowMove(thread, file, outcome.status(), deadline);
+    if (!is_moved) co_return outcome;
+  }
+}
+
+Task<FileFollower::Outcome> FileFollower::RunModification(IoThread& thread, EngineFilePtr opened,
+                                                          TimePoint deadline, Extent span,
+                                                          FileCall call) {
+  const std::uint64_t sequence = ++last_sequence_;
+  const auto own = modifications_.emplace(sequence, Modification{span}).first;
+  const ScopeExit end_modification([&] {
+    modifications_.erase(own);
+    modification_ended_.NotifyAll();
+  });
+  Semaphore::Permit permit = co_await start_mutex_.Acquire();
+  while (modifications_.begin()->first <= last_outdated_sequence_)
+    co_await modification_ended_.Wait();
+  last_started_sequence_ = sequence;
+  EngineFilePtr file = GetCurrentFile(opened);
+  Task<Outcome> first_attempt = call(file);
+  first_attempt.Start();
+  permit.reset();
+
+  Outcome outcome = co_await first_attempt;
+  while (!outcome.ok()) {
+    const bool is_moved = co_await FollowMove(thread, file, outcome.status(), deadline);
+    if (!is_moved) co_return outcome;
+    co_await WaitForModifications(sequence - 1);
+    if (own->second.is_overtaken) co_return outcome;
+    file = GetCurrentFile(opened);
+    outcome = co_await call(file);
+  }
+  for (auto earlier = modifications_.begin(); earlier != own; ++earlier) {
+    const Extent other = earlier->second.span;
+    earlier->second.is_overtaken |= other.offset < span.end() && span.offset < other.end();
+  }
+  co_return outcome;
+}
+
+}  // namespace stripeflow::internal

@@ -1,0 +1,108 @@
+#include <thread>
+
+#include "cluster/claim_publisher.h"
+#include "cluster/drain.h"
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+using ::testing::Contains;
+using ::testing::Not;
+
+// The files of its two servers have too few failure domains once there is a third.
+class RebalanceTest : public MountFixture {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "2", "--capacity", "256MiB"};
+  }
+  void AddServer() { cluster().Up({"--servers", "3", "--capacity", "256MiB"}); }
+  CommandResult Rebalance(const char* mount_timeout = "2min") {
+    return cluster().Run({"rebalance", "--json", "--mount-timeout", mount_timeout});
+  }
+  std::vector<ServerId> ListServers(const std::string& path) {
+    return GetValue(cluster().Connect().Stat(path)).servers;
+  }
+
+  // Moves "/file", and runs `interfere` once while that is sealed.
+  Status MoveFile(const std::function<void()>& interfere) {
+    const auto monitor = GetValue(ClusterMonitor::Create(cluster().GetConfigPath()));
+    const auto files =
+        GetValue(ConnectClusterFileSystem({.config_path = cluster().GetConfigPath()}));
+    const ListedFile file = GetValue(ListFilesOfServer(*monitor, 0)).at(0);
+    ClaimPublisher claims(*monitor);
+    SF_RETURN_IF_ERROR(claims.PublishClaim({file.id}));
+    EXPECT_TRUE(WaitUntil([&] { return GetValue(claims.ListSilentMounts()).empty(); }, 2min));
+    std::once_flag flag;
+    const ClaimedMove move{.claim_id = GetValue(claims.FetchClaim()).id,
+                           .accepts_layout = [](const Layout& /*layout*/) { return true; },
+                           .on_progress =
+                               [&](std::uint64_t /*copied_size*/) {
+                                 std::call_once(flag, interfere);
+                                 return Status();
+                               }};
+    return MoveClaimedFile(*monitor, *files, monitor->TakeSnapshot(1min), file, move);
+  }
+};
+
+TEST_F(RebalanceTest, ItEvensOutTheServersAndKeepsEveryDescriptorValid) {
+  constexpr int kFileCount = 12;
+  const auto get_text = [](int index) { return GenerateText(2 * kMiB + index, index); };
+  for (int index = 0; index < kFileCount; ++index)
+    WriteWholeFile(GetPath(std::to_string(index)), get_text(index));
+  const File handle = GetValue(cluster().Connect().Open("/1", {.can_write = true}));
+  {
+    const FileDescriptor descriptor = OpenFile(GetPath("0"));
+    AddServer();
+    const CommandResult result = Rebalance();
+    EXPECT_TRUE(FailsWith(result, "in use"));
+    EXPECT_THAT(result.output, ::testing::HasSubstr("\"/0\""));
+    EXPECT_THAT(ListServers("/0"), Not(Contains(2)));
+    EXPECT_EQ(ReadAt(descriptor, 0, 3 * kMiB), get_text(0));
+  }
+  EXPECT_THAT(ListServers("/1"), Contains(2));
+  EXPECT_EQ(GetValue(handle.GetSize()), get_text(1).size());
+
+  const nlohmann::json report = ParseJsonOutput(Rebalance());
+  EXPECT_LE(report["max_deviation_percent"].get<double>(), 5);
+  for (int index = 0; index < kFileCount; ++index) {
+    EXPECT_THAT(ListServers(fmt::format("/{}", index)), Contains(2));
+    EXPECT_TRUE(ReadWholeFile(GetSecondPath(std::to_string(index))) == get_text(index));
+  }
+  EXPECT_EQ(GetValue(cluster().Connect().ListDirectory("/")).size(), kFileCount);
+}
+
+TEST_F(RebalanceTest, APausedMountBlocksItAndAKilledOneDoesNot) {
+  WriteWholeFile(GetPath("file"), "contents");
+  AddServer();
+  first_mount().Pause();
+  EXPECT_TRUE(FailsWith(Rebalance("10s"), fmt::format("pid={}", first_mount().pid())));
+  EXPECT_THAT(ListServers("/file"), Not(Contains(2)));
+  first_mount().Kill();
+  EXPECT_TRUE(IsOk(Rebalance()));
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "contents");
+}
+
+TEST_F(RebalanceTest, AnOpenOrAWriteAbortsAMoveAndTheLibraryFollowsOne) {
+  const File handle =
+      GetValue(cluster().Connect().Open("/file", {.can_write = true, .creates = true}));
+  ASSERT_TRUE(IsOk(handle.Write(0, AsBytes("0000"))));
+  EXPECT_EQ(MoveFile([&] { EXPECT_TRUE(IsOk(handle.Write(0, AsBytes("1")))); }).code(), EAGAIN);
+
+  ASSERT_TRUE(IsOk(MoveFile([] {})));
+  ASSERT_NE(GetValue(cluster().Connect().Stat("/file")).id, handle.id());
+  const std::string digits = "23456789";
+  std::vector<Operation> writes;
+  for (std::size_t index = 0; index < digits.size(); ++index)
+    writes.push_back(handle.WriteAsync({{1, AsBytes(digits).subspan(index, 1)}}));
+  for (const Operation& write : writes) EXPECT_TRUE(IsOk(write.Wait().status()));
+
+  FileDescriptor descriptor;
+  EXPECT_EQ(MoveFile([&] { descriptor = OpenFile(GetPath("file")); }).code(), EAGAIN);
+  EXPECT_EQ(TryWriteAt(descriptor, 2, "2"), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "1920");
+}
+
+}  // namespace
+}  // namespace stripeflow::test
