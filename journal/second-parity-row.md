@@ -50,6 +50,9 @@ Cells are `parity` / `parity2`. Other jobs kept the machine busy, so the bytes a
 Healthy reads fetch no parity, and their ranges of rates overlap in every row. So `parity2` writes 8 to 10% more for calls from 1 MiB, and 32 to 42% more
 for small synchronous ones. `cluster init` recommends it from 16 hosts on, and `parity` stays the default.
 
+Longer runs, of 1.5 GiB in calls of 4 MiB from 64 processes to a shared file, wrote 134, 130 and 127 MiB/s with `parity2`: 91 to 96% of its ceiling of
+140 MiB/s, against a target of 95%. `parity` wrote 136, 143 and 137, or 91 to 95% of 150. The load average was above 150, and the remainder was not profiled.
+
 ## Two domains destroyed under load
 
 16 servers on memory-backed storage, and `stripeflow run -- stripeflow bench` on a mount: 32 writers, 24 readers, 3 GiB in unaligned calls of 128 KiB to 4 MiB.
