@@ -20,7 +20,7 @@ The planner's group is now the list of its rows, and `parity_count` is a paramet
 A rebuild removes one member from each group that spans all domains. With coefficients by index, that shifts every later member, and Q would need all of them again.
 The last member now takes the vacant index, so Q reads two members where P reads one. A merge multiplies each old Q by the coefficient of its first index, and reads no member.
 
-For 12 servers and groups of 10, the roofline is 10 reads for the lost unit, 2 for P, 3 for Q and 2 for the removed member's new group. The simulated rebuild of one server reads 15.0 to 20.4 bytes for each lost byte, over 24 seeds.
+For 12 servers and groups of 10, the roofline is 10 reads for the lost unit, 2 for P, 3 for Q and 2 for the removed member's new group. The simulated rebuild of one server reads 15.0 to 20.4 bytes for each lost byte, over 24 seeds, and 28.2 in one run that reads the members again.
 
 ## The lone row
 
