@@ -88,14 +88,15 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::s
                       ReplaceFileRequest& request) {
   const EntryVersion fenced_version = GetEntryVersion(request.original);
   const Revision revision = fenced_version.entry_revision;
-  UpdateMigrationRequest seal{.file = request.original.id,
-                              .update = MigrationState(MakeSealSequence(revision)),
-                              .yields_to_writes = claim_id.has_value()};
-  SF_ASSIGN_OR_RETURN(const MigrationState state,
-                      UpdateMigration(monitor, request.original.layout, seal));
+  const MigrationState seal(MakeSealSequence(revision));
+  const auto send_seal = [&](bool suspends_reads) {
+    return UpdateMigration(monitor, request.original, seal, suspends_reads,
+                           /*yields_to_writes=*/claim_id.has_value());
+  };
+  SF_ASSIGN_OR_RETURN(const MigrationState state, send_seal(/*suspends_reads=*/false));
   // Its times must be from after the last write.
   SF_ASSIGN_OR_RETURN(request.original, LookUpFile(monitor, request.original.id));
-  if (state.GetSealSequence() != seal.update.GetSealSequence() ||
+  if (state.GetSealSequence() != seal.GetSealSequence() ||
       GetEntryVersion(request.original) != fenced_version) {
     return MakeError(EAGAIN, "it was renamed, linked or truncated, or another drain is using it");
   }
@@ -116,10 +117,8 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::s
   originals.push_back(request.original.id);
   request.origin = {revision, std::move(originals), copy.layout,
                     plan.attributes.modification_time_ns, monitor.meta().clock().GetUnixTimeNs()};
-  SF_RETURN_IF_ERROR(
-      UpdateMigration(monitor, copy.layout, {copy.id, MigrationState(0, request.origin)}));
-  seal.suspends_reads = true;
-  SF_RETURN_IF_ERROR(UpdateMigration(monitor, request.original.layout, seal));
+  SF_RETURN_IF_ERROR(UpdateMigration(monitor, copy, MigrationState(0, request.origin)));
+  SF_RETURN_IF_ERROR(send_seal(/*suspends_reads=*/true));
   if (!claim_id) return monitor.CallMeta(request, kMigrationCallTimeout).status();
   return monitor.CallMeta(ReplaceClaimedFileRequest{request, *claim_id}, kMigrationCallTimeout)
       .status();

@@ -66,11 +66,13 @@ Result<FileInfo> LookUpFile(ClusterMonitor& monitor, FileId id) {
   return monitor.CallMeta(LookupRequest{.path = {id}}, kMigrationCallTimeout);
 }
 
-Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const Layout& layout,
-                                       const UpdateMigrationRequest& request) {
+Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const FileInfo& file,
+                                       const MigrationState& update, bool suspends_reads,
+                                       bool yields_to_writes) {
+  const UpdateMigrationRequest request{file.id, update, suspends_reads, yields_to_writes};
   const TimePoint deadline = monitor.loop().Now() + kMigrationCallTimeout;
   for (;; std::this_thread::sleep_for(kRetryDelay)) {
-    auto state = TryUpdateMigration(monitor, layout, request, deadline);
+    auto state = TryUpdateMigration(monitor, file.layout, request, deadline);
     if (state.status().code() != kRetryError || monitor.loop().Now() >= deadline) return state;
   }
 }
@@ -79,7 +81,7 @@ Status UnsealFile(ClusterMonitor& monitor, FileId id, std::uint64_t seal_sequenc
   const Result<FileInfo> file = FenceMigration(monitor, id, seal_sequence);
   if (!file.ok()) return IgnoreError(file.status(), ESTALE);
   const MigrationState update(seal_sequence + 1);
-  return IgnoreError(UpdateMigration(monitor, file->layout, {id, update}).status(), ESTALE);
+  return IgnoreError(UpdateMigration(monitor, *file, update).status(), ESTALE);
 }
 
 Status RemoveCopy(ClusterMonitor& monitor, FileId id) {

@@ -16,9 +16,11 @@ bool IsCopyName(const std::string& name);
 
 Result<FileInfo> LookUpFile(ClusterMonitor& monitor, FileId id);
 
-// Sends `request` to all servers of `layout`, and returns their merged states.
-Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const Layout& layout,
-                                       const UpdateMigrationRequest& request);
+// Merges `update` into the state of `file` on all its servers, and returns their merged states. See
+// UpdateMigrationRequest for the flags.
+Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const FileInfo& file,
+                                       const MigrationState& update, bool suspends_reads = false,
+                                       bool yields_to_writes = false);
 
 // Ends the seal `seal_sequence`, after it has made sure that its migration cannot replace the file.
 // Succeeds if the file is deleted.
