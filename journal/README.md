@@ -49,6 +49,9 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Repairs that end under load](repair-under-load.md)
 - [Consecutive disk losses after a return](consecutive-losses-after-a-return.md)
 - [Failure domains](failure-domains.md)
+- [A second parity row](second-parity-row.md), [on the servers](two-rows-on-servers.md), and [two absent domains](two-absent-domains.md)
+- [A failover in 5 s](short-lease.md)
+- [A floor for rebuilds](rebuild-floor.md)
 - [Freeing overwritten data under immutable parity](reconciler.md)
 - [Overwritten data on full disks](full-disks.md)
 - [Reusing a checkpoint's name](name-reuse.md)
@@ -93,6 +96,10 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [A cache lease for lookups](metadata-cache.md)
 - [Creates outside the directory's lock](parallel-creates.md)
 - [Listings](listings.md)
+- [Latency of names](name-latency.md)
+- [The cost of events in large clusters](cost-of-events.md)
+- [Placement pools and weights](placement-pools.md)
+- [Rebalancing](rebalance.md)
 - [What grew over a thousand rotations](flat-year.md)
 - [The end of tombstones](tombstones.md)
 - [Keeping etcd below its quota](etcd-space.md)
