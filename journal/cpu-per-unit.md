@@ -185,17 +185,16 @@ fewer than two units at once. Two things kept the batches that small:
 
 | Kept | Its own gain |
 |---|---|
-| A busy mount moves large transfers to loops that own no file, and a further engine starts with the known size | Slowest open for reading: 0.46 s against 1.6 s, in consecutive runs. No change in CPU time, nor for opens with `O_CREAT` while they waited for the service. |
 | A [cache of fragment windows](index-buffer.md#a-cache-of-windows) | Servers' user time for reads: 1.22 and 1.38 s/GB against 1.31 and 1.60. The total did not fall in those pairs, in which the servers made a quarter to a half more read calls. That count varies as much between runs of one build. |
 | A chunk whose client was slow to use its credit waits for others to share its commit | Writes: 7.12 and 6.67 s/GB against 7.94 and 7.75, with about half the write system calls in the servers. With faster opens, 6.39 against 6.65. |
-| All three, with the other changes to opens, against the start | Write 6.89 against 7.78 s/GB, read 4.85 against 5.73. Strided calls on 16 servers: 4 and 7% less. One call for each of 512 new files: no change. One pair each. |
+| Both, with the other changes to opens and the further loops that were then reverted, against the start | Write 6.89 against 7.78 s/GB, read 4.85 against 5.73. Strided calls on 16 servers: 4 and 7% less. One call for each of 512 new files: no change. One pair each. |
 
 The commit's delay belongs to each record: a quarter of its own handshake beyond 4 ms, at most 8 ms, and only for a flow of one chunk among eight or more flows. A write has
-five round trips, so it grows by about a twentieth, and a prompt client's record or any control record starts the commit at once. The price of the further loops is a second set
-of connections from a mount that makes both large and other calls.
+five round trips, so it grows by about a twentieth, and a prompt client's record or any control record starts the commit at once.
 
 | Not kept | Result |
 |---|---|
+| A busy mount moves large transfers to loops that own no file, and a further engine starts with the known size | Slowest open for reading: 0.46 s against 1.6 s, with no change in CPU time. Reverted: an unused engine has no view of the cluster. Writes to open files then waited for an absent metadata service (I25), and with a known size, read-ahead dereferenced the missing view. The engines must share one view first. |
 | The servers sleep until 8 ms after their previous poll | 5.64 against 6.25 s/GB, in consecutive runs. It delays every request and the disk's completions, so the commit's delay replaces it. |
 | `SCHED_BATCH` for the servers, or for only their loops or disk threads | Reads cost 10 to 16% less in all four comparisons, but 11% more in one with every process; writes did not change. On a saturated host each step of a lone call can then wait for a time slice. `chrt -b` still gives it. |
 | Large calls start in batches, within an eighth or a third of their latency | 6% less with an eighth, but no clear gain with a third, so probably noise |

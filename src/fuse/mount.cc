@@ -49,7 +49,7 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
                                         ReadMountIdentity(mount->options_.mount_point)));
   for (const auto& shard : mount->shards_) shard->Start();
   mount->reader_ = std::make_unique<RequestReader>(
-      mount->session_.get(), *mount->buffers_, mount->GetReaderCount(),
+      mount->session_.get(), *mount->buffers_, mount->shards_.size(),
       [&loop, callback = std::make_shared<Callback>(std::move(on_unmounted))] {
         loop.Post([callback] { (*callback)(); });
       },
@@ -89,12 +89,8 @@ Shard& Mount::GetShard(FileId file) {
 
 Shard& Mount::GetShardInRotation() { return *shards_[rotation_index_++ % options_.shard_count]; }
 
-Shard& Mount::GetBulkShardInRotation() {
-  return *shards_[options_.shard_count + bulk_rotation_index_++ % options_.shard_count];
-}
-
 Status Mount::CreateShards() {
-  while (shards_.size() < 2 * options_.shard_count + 1) {
+  while (shards_.size() < options_.shard_count + 1) {
     SF_ASSIGN_OR_RETURN(std::unique_ptr<EpollLoop> loop, EpollLoop::Create());
     shards_.push_back(std::make_unique<Shard>(*this, options_, std::move(loop)));
     SF_RETURN_IF_ERROR(shards_.back()->executor().EnsureThread());
@@ -121,7 +117,7 @@ Status Mount::MountSession() {
   SF_ASSIGN_OR_RETURN(
       const bool uses_async_io,
       ChooseAsyncIo(options_.uses_async_io, std::bind_front(&Mount::CreateSession, this)));
-  if (uses_async_io) async_io_ = std::make_unique<AsyncIo>(GetReaderCount());
+  if (uses_async_io) async_io_ = std::make_unique<AsyncIo>(shards_.size());
   session_ = CreateSession(MakeOperationTable());
   if (!session_ || fuse_session_mount(session_.get(), options_.mount_point.c_str()) != 0) {
     return MakeError(EIO, "cannot mount {}: FUSE needs fusermount3 and access to /dev/fuse",

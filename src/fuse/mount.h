@@ -40,9 +40,6 @@ class Mount {
   std::span<const std::unique_ptr<Shard>> GetDataShards() const {
     return std::span(shards_).first(options_.shard_count);
   }
-  // A bulk shard owns no file. It serves the large transfers of a busy mount, which would delay
-  // every request of a shard's own files.
-  Shard& GetBulkShardInRotation();
   // It owns no file and transfers no data, so it answers promptly while the kernel holds the lock
   // of a directory.
   Shard& GetNamespaceShard() { return *shards_.back(); }
@@ -68,7 +65,6 @@ class Mount {
 
  private:
   Mount(EventLoop& loop, MountOptions options);
-  std::size_t GetReaderCount() const { return options_.shard_count + 1; }
   Status CreateShards();
   Session CreateSession(const fuse_lowlevel_ops& operations);
   Status MountSession();
@@ -97,10 +93,8 @@ class Mount {
   KernelConnection connection_;
   MappingRegistry mapping_registry_{connection_};
   std::jthread rejecter_;
-  // The data shards, as many bulk shards, and the namespace shard.
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<std::size_t> rotation_index_ = 0;
-  std::atomic<std::size_t> bulk_rotation_index_ = 0;
   std::unique_ptr<RequestReader> reader_;
   std::optional<AbortProcess> abort_process_;
 };

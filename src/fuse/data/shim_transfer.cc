@@ -133,9 +133,8 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
   transfer.session = node.lock_holders.FindEarliestSession(shard.link().session());
   TransferPath path{&shard, node.file};
   if (transfer.session == 0 && !transfer.uses_helpers) {
-    path = IsSmallWrite(node.layout, extent.size)
-               ? node.small_writes.ChoosePath(shard, node)
-               : ChooseSharedBufferPath(shard.mount(), handle, extent.size);
+    path = IsSmallWrite(node.layout, extent.size) ? node.small_writes.ChoosePath(shard, node)
+                                                  : handle.transfer_path;
   }
   co_return co_await ContinueOn(*path.shard, shard, request, WriteFromBuffer, path.file,
                                 std::move(transfer));
@@ -146,7 +145,7 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
 Task<Status> ServeTransfer(Shard& shard, Request& request, std::uint64_t handle_id,
                            TransferMessage message) {
   request.SetDeferredSignals(message.deferred_signals);
-  Handle& handle = shard.files().GetHandle(handle_id);
+  const Handle& handle = shard.files().GetHandle(handle_id);
   SharedBufferTable& buffers = shard.mount().shared_buffers();
   Result<SharedBufferTable::Lease> lease = buffers.Acquire(request.caller().uid, message.buffer_id);
   SF_CO_RETURN_IF_ERROR(lease);
@@ -157,9 +156,8 @@ Task<Status> ServeTransfer(Shard& shard, Request& request, std::uint64_t handle_
   if (transfer.is_write()) co_return co_await StartWrite(shard, request, std::move(transfer));
   WriteBehindBuffer& write_behind = handle.node->write_behind;
   if (message.offset < write_behind.GetEndOffset()) co_await write_behind.Drain();
-  const TransferPath path = transfer.uses_helpers
-                                ? TransferPath{&shard, handle.node->file}
-                                : ChooseSharedBufferPath(shard.mount(), handle, message.size);
+  const TransferPath path =
+      transfer.uses_helpers ? TransferPath{&shard, handle.node->file} : handle.transfer_path;
   co_return co_await ContinueOn(*path.shard, shard, request, ReadIntoBuffer, path.file,
                                 std::move(transfer));
 }

@@ -16,22 +16,11 @@ constexpr double kMaxUtilization = 0.85;
 constexpr double kMaxUtilizationAfterRemoval = 0.7;
 // Fewer writers for each loop would rarely share a group.
 constexpr std::size_t kMinWriterCountPerLoop = 8;
-constexpr std::size_t kMinBulkSize = 512 * kKiB;
 constexpr std::size_t kMinAssistedSize = 4 * kMiB;
 // With more, the shards alone keep the CPUs busy, and use them better than helpers do.
 constexpr std::size_t kMaxIdleTransferCount = 2;
 
 }  // namespace
-
-const TransferPath& ChooseSharedBufferPath(Mount& mount, Handle& handle,
-                                           std::uint64_t transfer_size) {
-  if (!handle.transfer_path.is_bulk && transfer_size >= kMinBulkSize &&
-      mount.shared_buffers().lease_count() > mount.GetDataShards().size()) {
-    handle.transfer_path = {&mount.GetBulkShardInRotation(), handle.node->OpenEngineFile(),
-                            /*is_bulk=*/true};
-  }
-  return handle.transfer_path;
-}
 
 bool IsSmallWrite(const Layout& layout, std::uint64_t write_size) {
   return layout.redundancy == Redundancy::kParity && write_size <= kMaxSmallWriteSize;

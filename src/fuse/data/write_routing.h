@@ -10,19 +10,12 @@ class ClusterLink;
 class FileNode;
 class Mount;
 class Shard;
-struct Handle;
 
 // The event loop that transfers data, and the file for its engine.
 struct TransferPath {
   Shard* shard = nullptr;
   EngineFilePtr file;
-  bool is_bulk = false;
 };
-
-// Returns the path for a transfer of `transfer_size` from a shared buffer. It moves `handle` to a
-// bulk shard for good if the transfer is large and there are more transfers than data shards.
-const TransferPath& ChooseSharedBufferPath(Mount& mount, Handle& handle,
-                                           std::uint64_t transfer_size);
 
 // Whether a write can share parity groups and size marks with others of the same engine.
 bool IsSmallWrite(const Layout& layout, std::uint64_t write_size);

@@ -42,7 +42,6 @@ EngineFilePtr FileNode::OpenEngineFile() const {
   EngineFilePtr other = *ClientEngine::OpenFile({id, layout});
   other->mode_tracker = file->mode_tracker;
   other->clock = file->clock;
-  other->known_size = file->known_size;
   return other;
 }
 

@@ -219,35 +219,6 @@ TEST_F(StalledServerTest, ManyStalledWritesDoNotDelayAnother) {
   for (std::future<int>& write : writes) EXPECT_EQ(write.get(), 0);
 }
 
-// With more transfers than --threads, the descriptors move to the mount's bulk shards.
-TEST_F(StalledServerTest, DescriptorsSeeEveryChangeAfterManyConcurrentLargeWrites) {
-  constexpr std::size_t kFileCount = 8;
-  const std::string text = GenerateText(2 * kMiB, 1);
-  std::vector<FileDescriptor> files;
-  for (std::size_t index = 0; index < kFileCount; ++index) {
-    WriteAt(files.emplace_back(OpenFile(GetPath(std::to_string(index)))), 0, text);
-    ASSERT_EQ(GetAttributes(files.back()).st_size, std::ssize(text));
-  }
-  cluster().Pause(Server(0));
-  std::vector<std::future<int>> writes;
-  for (const FileDescriptor& file : files)
-    writes.push_back(std::async(std::launch::async, [&] { return TryWriteAt(file, kMiB, text); }));
-  EXPECT_EQ(writes.back().wait_for(1s), std::future_status::timeout);
-  cluster().Resume(Server(0));
-  for (std::future<int>& write : writes) ASSERT_EQ(write.get(), 0);
-  for (std::size_t index = 0; index < kFileCount; ++index) {
-    std::string expected = text.substr(0, kMiB) + text;
-    EXPECT_TRUE(ReadAt(files[index], 0, 4 * kMiB) == expected);
-    expected.resize(kMiB + 1);
-    const std::string name = std::to_string(index);
-    const std::string path = index % 2 == 0 ? GetPath(name) : GetSecondPath(name);
-    ASSERT_EQ(::truncate(path.c_str(), std::ssize(expected)), 0);
-    EXPECT_TRUE(ReadAt(files[index], 0, 2 * kMiB) == expected);
-    WriteAt(files[index], expected.size(), "end");
-    EXPECT_TRUE(ReadAt(files[index], 0, 2 * kMiB) == expected + "end");
-  }
-}
-
 TEST_F(StalledServerTest, ALargeWriteExtendsTheFileOnlyWhenAllOfItIsDurable) {
   ASSERT_TRUE(IsOk(cluster().Connect().Open(
       "/file", {.can_write = true, .creates = true, .stripe_size = 16 * kMiB})));
