@@ -171,7 +171,11 @@ TEST(LayoutOptimizerTest, APowerLossAtAnyStepLosesNothing) {
     // The log has too few segments for two copies of the data.
     InterleavedStore server(kArrayLimits, seed, /*capacity=*/10 * kMiB);
     for (int crash_count = 0; crash_count < 6; ++crash_count) {
-      server.simulator.RunFor(12s + server.simulator.random().GenerateBetween(0ms, 60ms));
+      const std::uint64_t read_count = server.drive.read_count();
+      ASSERT_TRUE(
+          server.simulator.RunUntil([&] { return server.drive.read_count() > read_count; }));
+      server.simulator.RunFor(server.simulator.random().GenerateBetween(0ms, 60ms));
+      ASSERT_NE(server.store->GetStatistics().rewrite_remaining_bytes, 0);
       server.LosePower();
       ASSERT_OK(server.Restart());
       EXPECT_FALSE(server.store->HasLostRecords());
