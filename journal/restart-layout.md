@@ -148,6 +148,8 @@ it was 28% and 64%; 448 reads gave 55%. **That case is not diagnosed.** Such sma
 
 A window that is always wide made the simulator miss a disk that stalls for 90% of the time: with 32 reads waiting it did enough in the rest to count as saturated.
 The window therefore widens only while two servers report a queue and their reads are slow. The client's own timing was not enough, because the first reads of that test take 3 s everywhere.
+The table's runs predate that condition. With it, 3,040 readers got 84, 84 and 83%, the last after a restart of the servers. Cold restarts got 91 to 94% on one checkpoint. On another, written at a
+load average of 200 and read with a window that stayed wide only for twice a read's time, they got 92, **87** and 90%; on the first checkpoint that variant got 91 and 93%.
 
 **Why cold restarts varied.** 4,000 processes need over 10 s to start, so the rewrite began before their first read. On 8 devices that gave 33%, against 93% for readers
 that came at once, and 64% for threads that came after 12 s.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "client/connections/server_link.h"
 
 namespace stripeflow::client {
@@ -19,7 +17,7 @@ class ReadWindowSelector {
   void RecordRead(ServerId server, TimePoint start_time, TimePoint now) {
     if (now - start_time < kMinQueueTime) return;
     if (server != slow_server_ && start_time < slow_read_end_time_)
-      wide_end_time_ = std::max(wide_end_time_, now + kWideTimeFactor * (now - start_time));
+      wide_end_time_ = now + kWideTime;
     slow_server_ = server;
     slow_read_end_time_ = now;
   }
@@ -27,8 +25,8 @@ class ReadWindowSelector {
  private:
   static constexpr std::size_t kMaxReadSize = 128 * kKiB;
   static constexpr Duration kMinQueueTime = 500ms;
-  // On an array, a slow read lasts for one pass over all readers, and recurs in the next.
-  static constexpr int kWideTimeFactor = 2;
+  // Longer than an array's pass over thousands of readers, between which their reads are fast.
+  static constexpr Duration kWideTime = 1min;
 
   ServerId slow_server_ = kNoServer;
   TimePoint slow_read_end_time_ = TimePoint::min();
