@@ -11,24 +11,24 @@ EngineFilePtr FileFollower::GetCurrentFile(const EngineFilePtr& opened) const {
   return opened->fence ? ClientEngine::AddFence(copy_, opened->fence) : copy_;
 }
 
-Task<bool> FileFollower::FollowMove(IoThread& thread, EngineFilePtr file, Status status,
-                                    TimePoint deadline) {
-  if (status.code() != ESTALE && status.code() != EROFS) co_return false;
+Task<Status> FileFollower::FollowMove(IoThread& thread, EngineFilePtr file, Status status,
+                                      TimePoint deadline) {
+  if (status.code() != ESTALE && status.code() != EROFS) co_return status;
   const FindMovedFileRequest request{file->handle.id};
   const auto has_later_copy = [&] { return copy_ && copy_->handle.id != request.file; };
-  if (has_later_copy()) co_return true;
+  if (has_later_copy()) co_return Status();
   const Result<FileInfo> info = co_await thread.meta().Call(request, deadline);
-  if (!info.ok()) co_return false;
+  if (!info.ok()) co_return info.status().code() == ESTALE ? status : info.status();
   const Result<EngineFilePtr> copy =
       ClientEngine::OpenFile({info->id, info->layout, file->handle.accepts_lost_size});
-  if (!copy.ok()) co_return false;
+  SF_CO_RETURN_IF_ERROR(copy);
   (*copy)->clock->ObserveRecord(*info);
   co_await thread.engine().LoadWriteTime(*copy);
   if (!has_later_copy()) {
     copy_ = *copy;
     last_outdated_sequence_ = last_started_sequence_;
   }
-  co_return true;
+  co_return Status();
 }
 
 Task<> FileFollower::WaitForModifications(std::uint64_t sequence) {
@@ -42,8 +42,7 @@ Task<FileFollower::Outcome> FileFollower::RunQuery(IoThread& thread, EngineFileP
     const EngineFilePtr file = GetCurrentFile(opened);
     Outcome outcome = co_await call(file);
     if (outcome.ok()) co_return outcome;
-    const bool is_moved = co_await FollowMove(thread, file, outcome.status(), deadline);
-    if (!is_moved) co_return outcome;
+    SF_CO_RETURN_IF_ERROR(co_await FollowMove(thread, file, outcome.status(), deadline));
   }
 }
 
@@ -67,8 +66,7 @@ Task<FileFollower::Outcome> FileFollower::RunModification(IoThread& thread, Engi
 
   Outcome outcome = co_await first_attempt;
   while (!outcome.ok()) {
-    const bool is_moved = co_await FollowMove(thread, file, outcome.status(), deadline);
-    if (!is_moved) co_return outcome;
+    SF_CO_RETURN_IF_ERROR(co_await FollowMove(thread, file, outcome.status(), deadline));
     co_await WaitForModifications(sequence - 1);
     if (own->second.is_overtaken) co_return outcome;
     file = GetCurrentFile(opened);

@@ -31,8 +31,9 @@ class FileFollower {
   };
 
   EngineFilePtr GetCurrentFile(const EngineFilePtr& opened) const;
-  // Returns whether a call on `file` that has ended with `status` is to be repeated.
-  Task<bool> FollowMove(IoThread& thread, EngineFilePtr file, Status status, TimePoint deadline);
+  // Succeeds if a call on `file` that has failed with `status` is to be repeated. Otherwise it
+  // returns the call's error.
+  Task<Status> FollowMove(IoThread& thread, EngineFilePtr file, Status status, TimePoint deadline);
   // Returns once the modifications up to `sequence` have ended.
   Task<> WaitForModifications(std::uint64_t sequence);
 

@@ -104,5 +104,20 @@ TEST_F(RebalanceTest, AnOpenOrAWriteAbortsAMoveAndTheLibraryFollowsOne) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "1920");
 }
 
+TEST_F(RebalanceTest, AMovedFileIsNotReportedAsDeletedWhileItsCopyCannotBeFound) {
+  const File handle =
+      GetValue(cluster().Connect().Open("/file", {.can_write = true, .creates = true}));
+  ASSERT_TRUE(IsOk(handle.Write(0, AsBytes("0"))));
+  const File timed_handle =
+      GetValue(cluster().Connect().Open("/file", {.can_write = true, .timeout = 5s}));
+  ASSERT_TRUE(IsOk(timed_handle.Write(0, AsBytes("0"))));
+  ASSERT_TRUE(IsOk(MoveFile([] {})));
+  cluster().Pause(Meta(0));
+  const Status status = timed_handle.Write(0, AsBytes("1"));
+  cluster().Resume(Meta(0));
+  EXPECT_EQ(status.code(), ETIMEDOUT) << status.message();
+  EXPECT_TRUE(IsOk(handle.Write(0, AsBytes("1"))));
+}
+
 }  // namespace
 }  // namespace stripeflow::test
