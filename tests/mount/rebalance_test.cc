@@ -109,7 +109,7 @@ TEST_F(RebalanceTest, AMovedFileIsNotReportedAsDeletedWhileItsCopyCannotBeFound)
       GetValue(cluster().Connect().Open("/file", {.can_write = true, .creates = true}));
   ASSERT_TRUE(IsOk(handle.Write(0, AsBytes("0"))));
   const File timed_handle =
-      GetValue(cluster().Connect().Open("/file", {.can_write = true, .timeout = 5s}));
+      GetValue(cluster().Connect({.timeout = 5s}).Open("/file", {.can_write = true}));
   ASSERT_TRUE(IsOk(timed_handle.Write(0, AsBytes("0"))));
   ASSERT_TRUE(IsOk(MoveFile([] {})));
   cluster().Pause(Meta(0));
