@@ -112,6 +112,8 @@ TEST_F(RebalanceTest, AMovedFileIsNotReportedAsDeletedWhileItsCopyCannotBeFound)
       GetValue(cluster().Connect({.timeout = 5s}).Open("/file", {.can_write = true}));
   ASSERT_TRUE(IsOk(timed_handle.Write(0, AsBytes("0"))));
   ASSERT_TRUE(IsOk(MoveFile([] {})));
+  // The servers then know that the original is deleted.
+  std::this_thread::sleep_for(3 * kHeartbeatInterval);
   cluster().Pause(Meta(0));
   const Status status = timed_handle.Write(0, AsBytes("1"));
   cluster().Resume(Meta(0));
