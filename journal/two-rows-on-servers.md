@@ -43,3 +43,9 @@ The home now treats the second write as read once it frees the first.
 A repair that starts while another domain lacks records first takes the files that use both. It costs a second listing of the server's files.
 It gains nothing for a file that spans all servers. Ordering the groups within a file was not built: with 64 domains and groups of 34 records, about half of a lost domain's groups
 also use the second one, so it could at most halve the time without protection, for a second pass over every window.
+
+## Open
+
+`ShardLister::SetHolderHints` takes rows in two domains for a whole group, because a listing has no group ids. A writer that dies while it splits a group can leave rows of two different groups.
+The acting owner then serves the fragment without a mirror, and the loss of a second member can make it unreadable, so that it is revoked (I24). This has not been reproduced.
+The fix is to list each entry's group id, and to leave every other case to `RowSurvey`, which compares them.
