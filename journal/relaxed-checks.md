@@ -151,3 +151,14 @@ The runner now lacks both, and fails at seed 423. The peers' fence alone is stil
 With async I/O, `LargeAppendTest.EndsWhereItsMountHasLostTheLock` accepted only `ESTALE`, and 19 of 80 runs on a loaded host got `EIO`: a request was in flight when the mount lost its lock.
 In 13 of 15 such cases that were examined, this request took effect around the other mount's byte, which stayed intact, as promise 2 allows. The test now accepts `EIO` with at most one request
 after that byte, and is unchanged for `ESTALE`. **Weaker**, and without an independent review.
+
+## With two parities and the short lease
+
+An independent model-run review compared these edits with the earlier tests.
+
+| Test | Edit | Verdict |
+|---|---|---|
+| All with real processes | `--failover-timeout 1h` keeps the earlier timing, since a loaded host can pause a process for 3 s. | No assertion is weaker, but only the simulator tests the default. |
+| `DamagedIndexTest.AfterSegmentsWereReused...` | Seven flipped bits instead of one, which could miss every live block. | The start now finds the damage more often than a read. |
+| `LateCopyTest.CachedBytesExpire...` | A peer's restart drops the cache, since an unrelated new server no longer does. | The same assertions. The new form was not seen to fail. |
+| `ConcurrentCreateTest`, `SmallBufferTest.AHandledSigterm...` | They wait longer for events, and signal only within the transfer. | As strict as before. |
