@@ -44,8 +44,8 @@ A repair that starts while another domain lacks records first takes the files th
 It gains nothing for a file that spans all servers. Ordering the groups within a file was not built: with 64 domains and groups of 34 records, about half of a lost domain's groups
 also use the second one, so it could at most halve the time without protection, for a second pass over every window.
 
-## Open
+## Rows of two groups
 
-`ShardLister::SetHolderHints` takes rows in two domains for a whole group, because a listing has no group ids. A writer that dies while it splits a group can leave rows of two different groups.
-The acting owner then serves the fragment without a mirror, and the loss of a second member can make it unreadable, so that it is revoked (I24). This has not been reproduced.
-The fix is to list each entry's group id, and to leave every other case to `RowSurvey`, which compares them.
+An acting owner first took any rows in two domains for a whole group, because a listing had no ids. A writer that dies while it splits a group can leave rows of two different groups.
+The acting owner then served the fragment without a mirror, and the loss of a second member reverted bytes that had been read (I24). This was found by reading; no random seed showed it.
+A listing now has the id of each row, and every case but a matching pair goes to `RowSurvey`. `BytesThatWereDecodedFromRowsOfTwoGroupsSurviveASecondFailover` failed before.

@@ -10,12 +10,14 @@ struct ShardListing {
   FileState state;
   // kMissing for a member of a group, with this server as its holder, and kRemote for a copy.
   std::vector<FragmentEntry> entries;
+  // Only with several parity rows: for each entry, the id of its row, or 0 for a copy.
+  std::vector<GroupId> row_ids;
   // The longest distance from first to last byte among the visited fragments, reported or not.
   std::uint64_t max_span = 0;
   std::optional<WindowBound> next;  // Keys from here on were not visited.
   // `state` has only the first of the requested truncates, and the other fields are empty.
   bool has_more_truncates = false;
-  SF_FIELDS(state, entries, max_span, next, has_more_truncates)
+  SF_FIELDS(state, entries, row_ids, max_span, next, has_more_truncates)
 };
 
 // Asks what a server knows of the fragments of one shard in one file.

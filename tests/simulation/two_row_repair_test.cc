@@ -55,7 +55,12 @@ class TwoRowRepairTest : public FailoverTest {
     const Extent extent = {0, 3 * kStripeSize};
     EXPECT_EQ(scenario_->Run(scenario_->client().Write(*file_, {extent}, 300ms)).code(), ETIMEDOUT);
     scenario_->fabric().HealAll();
-    ParityGroup group{.id = kPlaceholderIdLimit};
+    StoreFirstRow(kPlaceholderIdLimit, GetHome(3));
+    return old_bytes;
+  }
+  // Stores P of the failed write's two fragments.
+  void StoreFirstRow(GroupId id, ServerNode& holder) {
+    ParityGroup group{.id = id};
     ByteVector parity(kStripeSize);
     for (std::size_t index = 0; index < 2; ++index) {
       Store& store = *GetHome(index).store();
@@ -70,9 +75,8 @@ class TwoRowRepairTest : public FailoverTest {
     }
     group.crc = ComputeCrc32c(parity);
     SF_EXPECT_OK(scenario_->Run(
-        CommitRecord(scenario_->control_loop(), *GetHome(3).store(), PutGroup{file_->id(), group},
+        CommitRecord(scenario_->control_loop(), *holder.store(), PutGroup{file_->id(), group},
                      ShareBytes(std::move(parity)), IoPriority::kForeground)));
-    return old_bytes;
   }
 };
 
@@ -211,6 +215,17 @@ TEST_F(TwoRowRepairTest, BytesThatWereDecodedFromALoneRowSurviveASecondFailover)
   const ByteVector bytes = scenario_->Read(*file_, kFirstUnit, 1);
   GetHome(1).CutPower();
   EXPECT_EQ(scenario_->Read(*file_, kFirstUnit, 1), bytes);
+}
+
+TEST_F(TwoRowRepairTest, BytesThatWereDecodedFromRowsOfTwoGroupsSurviveASecondFailover) {
+  constexpr Extent kFirstUnit = {0, kStripeSize};
+  Start(kNeverRebuilds);
+  FailWriteAfterFirstRow();
+  StoreFirstRow(kPlaceholderIdLimit + 2, GetHome(4));
+  GetHome(0).CutPower();
+  const ByteVector bytes = scenario_->Read(*file_, kFirstUnit, 1);
+  GetHome(1).CutPower();
+  EXPECT_TRUE(scenario_->Read(*file_, kFirstUnit, 1) == bytes);
 }
 
 // One row then remains, as of a failed write, and its members must not return to their old bytes.

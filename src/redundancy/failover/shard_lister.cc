@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "protocol/lost_domains.h"
+#include "protocol/parity_code.h"
 #include "protocol/placement.h"
 #include "redundancy/repair/damage_marker.h"
 
@@ -28,6 +29,7 @@ struct ShardLister::Collection {
 
   MergedListing merged;
   std::map<FragmentKey, std::vector<ServerId>> holders;  // Of the rows that have each entry.
+  std::map<FragmentKey, std::vector<GroupId>> row_ids;   // The same order, with several rows.
   std::vector<ServerId> lacking_servers;                 // Apart from those in `losses`.
   LossMap losses;
   Status status;
@@ -36,6 +38,23 @@ struct ShardLister::Collection {
   std::map<ServerId, std::uint64_t> freed_group_counts;  // From the last reply of each server.
   Condition finished;
 };
+
+namespace {
+
+// Rows of two groups do not decode together. RowSurvey decides on those, and on mirrors.
+bool HasBothRows(const Placement& placement, const std::vector<ServerId>& holders,
+                 const std::vector<GroupId>& row_ids) {
+  for (std::size_t first = 0; first < row_ids.size(); ++first) {
+    for (std::size_t second = 0; second < first; ++second) {
+      if (row_ids[second] == GetOtherRowId(row_ids[first]) &&
+          !placement.ExcludeDomains({holders[first]}, {holders[second]}).empty())
+        return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 void MergeEntry(FragmentMap& entries, const FragmentEntry& entry) {
   const auto [known, is_new] = entries.try_emplace(entry.fragment.GetKey(), entry);
@@ -178,10 +197,11 @@ void ShardLister::SetHolderHints(const Layout& layout, Collection& collection) c
   const bool needs_one_row = CountLostDomains(view, layout, collection.lacking_servers) >= budget;
   for (auto& [key, holders] : collection.holders) {
     Fragment& fragment = collection.merged.entries.at(key).fragment;
+    const bool is_whole =
+        budget == 1 || needs_one_row || HasBothRows(placement, holders, collection.row_ids[key]);
     const ServerId holder = holders.back();
     if (budget > 1) holders = placement.ExcludeDomains(std::move(holders), {holder});
     if (budget > 1 && !holders.empty()) fragment.second_holder_hint = holders.back();
-    const bool is_whole = budget == 1 || needs_one_row || !holders.empty();
     (is_whole ? fragment.holder_hint : fragment.second_holder_hint) = holder;
   }
 }
@@ -293,12 +313,20 @@ Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& re
       std::max(query.known_truncate_revision, listing.state.GetTruncateRevision());
   if (listing.has_more_truncates) return true;
   merged.max_span = std::max(merged.max_span, listing.max_span);
-  for (FragmentEntry entry : listing.entries) {
+  if (!listing.row_ids.empty() && listing.row_ids.size() != listing.entries.size()) {
+    return MakeError(EPROTO, "server={} listed {} entries and {} row ids", server,
+                     listing.entries.size(), listing.row_ids.size());
+  }
+  for (std::size_t entry_index = 0; entry_index < listing.entries.size(); ++entry_index) {
+    FragmentEntry entry = listing.entries[entry_index];
     entry.fragment.holder_hint = entry.fragment.second_holder_hint = kNoServer;
     SF_RETURN_IF_ERROR(ValidateFragment(entry.fragment, peers_.view().settings.chunk_size));
     MergeEntry(merged.entries, entry);
-    if (entry.state == FragmentState::kMissing)
-      pending.collection->holders[entry.fragment.GetKey()].push_back(server);
+    if (entry.state != FragmentState::kMissing) continue;
+    const FragmentKey key = entry.fragment.GetKey();
+    pending.collection->holders[key].push_back(server);
+    if (!listing.row_ids.empty())
+      pending.collection->row_ids[key].push_back(listing.row_ids[entry_index]);
   }
   if (!listing.next) return false;
   if (listing.entries.size() >= query.max_entry_count) {

@@ -20,12 +20,16 @@ constexpr std::size_t kMaxReplyBoundaryCount = 8192;  // Of the truncates of one
 constexpr std::size_t kConcurrentQueryCount = 16;
 constexpr std::size_t kConcurrentCopyCount = 64;
 
+struct ListedEntry : FragmentEntry {
+  GroupId row_id = 0;
+};
+
 FragmentKey GetKey(const FragmentEntry& entry) { return entry.fragment.GetKey(); }
 
 // The entries from `start`, by key. `end` is lowered to the first key that the page does not cover.
-Task<Result<std::vector<FragmentEntry>>> ListPage(RedundancyContext& context, FileId file,
-                                                  LogPosition position, FragmentKey start,
-                                                  std::size_t limit, FragmentKey& end) {
+Task<Result<std::vector<ListedEntry>>> ListPage(RedundancyContext& context, FileId file,
+                                                LogPosition position, FragmentKey start,
+                                                std::size_t limit, FragmentKey& end) {
   auto member_listing = context.store.ListMembers(file, start, 0, limit);
   member_listing.Start();
   SF_CO_ASSIGN_OR_RETURN(auto copies, co_await context.store.ListFragments(file, start, limit));
@@ -35,16 +39,16 @@ Task<Result<std::vector<FragmentEntry>>> ListPage(RedundancyContext& context, Fi
   }
   if (copies.size() == limit)
     end = std::min(end, GetNextKey(copies.back().entry.fragment.GetKey()));
-  std::vector<FragmentEntry> entries;
+  std::vector<ListedEntry> entries;
   for (StoredMember& stored : members) {
     if (position != 0 && stored.member.home_position <= position) continue;
     stored.member.fragment.holder_hint = context.server_id();
-    entries.push_back({std::move(stored.member.fragment), FragmentState::kMissing});
+    entries.push_back({{std::move(stored.member.fragment), FragmentState::kMissing}, stored.group});
   }
   const std::size_t member_count = entries.size();
   for (StoredFragment& stored : copies) {
     entries.push_back(
-        {std::move(stored.entry.fragment), FragmentState::kRemote, context.server_id()});
+        {{std::move(stored.entry.fragment), FragmentState::kRemote, context.server_id()}});
   }
   std::ranges::inplace_merge(entries, entries.begin() + member_count, {}, GetKey);
   std::erase_if(entries,
@@ -88,7 +92,7 @@ Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
     FragmentKey page_end = end;
     SF_CO_ASSIGN_OR_RETURN(auto entries, co_await ListPage(context, query.file, query.position,
                                                            cursor, limit, page_end));
-    for (FragmentEntry& entry : entries) {
+    for (ListedEntry& entry : entries) {
       // A member and a copy with the same key go into the same reply.
       if (is_full() && GetKey(listing.entries.back()) != GetKey(entry)) {
         page_end = GetKey(entry);
@@ -98,6 +102,7 @@ Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
       listing.max_span = std::max(listing.max_span, span.size);
       if (span.offset >= query.range.end() || span.end() <= query.range.offset) continue;
       extent_count += entry.fragment.extents.size();
+      if (context.settings.parity_count > 1) listing.row_ids.push_back(entry.row_id);
       listing.entries.push_back(std::move(entry));
     }
     cursor = page_end;
