@@ -467,7 +467,7 @@ of the healthy restart.
 | 32 | One link | 2,893 (96%) | 2,901 (92%) | met |
 | 64 | Shared file; one disk for the first 20 s, then another server's link | 5,843 (99%) | | met |
 | 64 | One disk (*); the restart ran during re-protection | 5,366 (94%) | 2,230 (41%) | restart missed |
-| 64 | Three disks (*) | about 1,100; stopped | | missed: [one was not detected](../docs/stragglers.md#limits) |
+| 64 | Three disks (*) | about 1,100; stopped | | missed: [one was not detected](../docs/internals/stragglers.md#limits) |
 
 #### Other cases, on version 0.1.0
 

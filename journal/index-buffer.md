@@ -22,7 +22,7 @@ The least that the work needs is two new keys for each unit, appended to memory.
 Runs are immutable, so a snapshot is a pointer to their list. A new run is merged with those that are less than three times as large, which leaves about four.
 Recovery is unchanged: RocksDB has no write-ahead log, so unflushed updates were already volatile, and the buffer passes on only whole batches.
 
-The buffer also replaces the map in which the index of a [full file system](../docs/disk-format.md#a-full-file-system) kept its updates.
+The buffer also replaces the map in which the index of a [full file system](../docs/internals/disk-format.md#a-full-file-system) kept its updates.
 
 ## Result
 

@@ -67,6 +67,6 @@ The servers of two domains were killed together, and their directories deleted. 
 | 8 | The same with 768 MiB in strided calls of 47,008 bytes | 12.4 s |
 | 8 | Two neighbors, during the restart | 12.9 s |
 
-Neighbors miss the target of 8 s. One is a guarantor of the other's [short lease](../docs/failover.md#the-short-lease), so that lease runs for
+Neighbors miss the target of 8 s. One is a guarantor of the other's [short lease](../docs/internals/failover.md#the-short-lease), so that lease runs for
 its full 10 s; the metadata service logged the two expiries 7.7 s apart. A guarantee from two of four guarantors, revoked by any three, would
 cover that case. It was not built.

@@ -35,7 +35,7 @@ another peer has lost records too. It must then take the skip back and wait. The
 
 ## What is missed
 
-Those 13 s are a whole lease and the failover. The [short lease](../docs/failover.md#the-short-lease) ends early only if all three guarantors revoke, and here one dead host was a
+Those 13 s are a whole lease and the failover. The [short lease](../docs/internals/failover.md#the-short-lease) ends early only if all three guarantors revoke, and here one dead host was a
 guarantor of the other. Guarantees from two of four guarantors and revocation by three would survive one dead guarantor. That is neither modeled nor built.
 
 The lifecycle booleans of `ServerInfo` and `ShardState` are still booleans. Two absent domains needed no new state.

@@ -1,7 +1,7 @@
 # A cluster that had run for some minutes did not start after a full stop
 
 **Found by:** independent model-run tests of the operator's tools and of the core. No release had the bug; the
-[request epoch](../../docs/metadata.md#retries-and-delayed-requests) introduced it.
+[request epoch](../../docs/internals/metadata.md#retries-and-delayed-requests) introduced it.
 
 **Symptom:** After `cluster down` and `cluster up`, or a power loss, every server logged "waiting for storage servers to
 confirm that etcd is current", for ever.

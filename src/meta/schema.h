@@ -10,7 +10,7 @@
 #include "protocol/meta_messages.h"
 #include "protocol/meta_watermark_messages.h"
 
-// The keys and values in etcd. docs/metadata.md describes them.
+// The keys and values in etcd. docs/internals/metadata.md describes them.
 namespace stripeflow::meta {
 
 // Increase it with any change to a key or to a stored type, including the stored replies.

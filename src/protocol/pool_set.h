@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
-// A large cluster is divided into placement pools. See docs/failure-domains.md.
+// A large cluster is divided into placement pools. See docs/internals/failure-domains.md.
 namespace stripeflow {
 
 using PoolId = std::uint8_t;

@@ -7,7 +7,7 @@
 #include "store/index/index.h"
 #include "store/log/log_format.h"
 
-// The keys and values of the index. See docs/disk-format.md.
+// The keys and values of the index. See docs/internals/disk-format.md.
 namespace stripeflow {
 
 // The first byte of a key. The comments give the rest of the key and the value.

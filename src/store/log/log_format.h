@@ -6,7 +6,8 @@
 #include "store/io/block_buffer.h"
 #include "store/log/data_hasher.h"
 
-// The layout of the log: a chain of batches in fixed-size segments. See docs/disk-format.md.
+// The layout of the log: a chain of batches in fixed-size segments. See
+// docs/internals/disk-format.md.
 namespace stripeflow {
 
 // The disk offset of segment 0. The superblock precedes it.

@@ -1,4 +1,5 @@
-// Writes the samples of the current disk format. docs/disk-format.md says how to archive them.
+// Writes the samples of the current disk format. docs/internals/disk-format.md says how to archive
+// them.
 
 #include "net/epoll_loop.h"
 #include "store/data_directory.h"
