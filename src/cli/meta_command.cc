@@ -80,7 +80,7 @@ class MetaCommand : public Command {
     MetaServiceOptions result{.listen_address = listen_address_,
                               .has_failover = has_failover_,
                               .rebuild_delay = rebuild_delay_,
-                              .expects_position_keepers = true};
+                              .expects_progress_keepers = true};
     SF_RETURN_IF_ERROR(ValidateAddress(listen_address_).WithContext("--listen"));
     SF_ASSIGN_OR_RETURN(result.cluster_key, ReadKeyFile(key_file_));
     if (options.IsAssigned("redundancy")) {

@@ -13,7 +13,7 @@
 #include "protocol/lost_domains.h"
 #include "protocol/process_identity.h"
 #include "protocol/shard_map.h"
-#include "server/membership/etcd_position_keeper.h"
+#include "server/membership/etcd_progress_keeper.h"
 #include "server/membership/host_domain.h"
 #include "server/membership/registration.h"
 #include "server/membership/snapshot_file.h"
@@ -154,7 +154,7 @@ class ServerCommand : public Command {
 
   // Opening the directory again rebuilds a damaged index, and makes one without space read-only.
   Task<Status> Serve(EventLoop& loop, Network& network) {
-    EtcdPositionKeeper position_keeper(loop, network, server_options_, data_directory_,
+    EtcdProgressKeeper progress_keeper(loop, network, server_options_, data_directory_,
                                        witness_directory_);
     const std::unique_ptr<SnapshotFile> snapshot_file =
         CreateSnapshotFile(loop, data_directory_, "membership");
@@ -174,7 +174,7 @@ class ServerCommand : public Command {
           co_await OpenDataDirectory(loop, data_directory_, store_options_, loss_permit));
       const std::optional<StoreIdentity> identity = directory.store->GetIdentity();
       if (!identity || identity->cluster_id == view.settings.cluster_id) {
-        server_options_.last_etcd_change = position_keeper.StartSaving(view.settings.cluster_id);
+        server_options_.last_etcd_change = progress_keeper.StartSaving(view.settings.cluster_id);
       }
       const TimePoint start_time = loop.Now();
       const Status status = co_await ServeDirectory(loop, network, directory);

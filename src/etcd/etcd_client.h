@@ -16,7 +16,7 @@ struct EtcdMemberStatus {
   std::uint64_t used_bytes = 0;
   bool has_space_alarm = false;
   Revision revision = 0;
-  RaftPosition entry;  // Committed, and at or after the one that made `revision`.
+  RaftEntryId entry;  // Committed, and at or after the one that made `revision`.
 
   bool IsLeader() const { return member_id == leader_id; }
 };

@@ -73,8 +73,8 @@ class EtcdStore final : public KeyValueDatabase {
     co_return co_await client_->MoveLeader(*leader_index, *follower_id, kLeaderTransferTimeout);
   }
 
-  void AnnouncePosition(const EtcdPosition& position) override {
-    announced_position_ = position;
+  void AnnounceProgress(const EtcdProgress& progress) override {
+    announced_progress_ = progress;
     StartTracking();
   }
 
@@ -150,10 +150,10 @@ class EtcdStore final : public KeyValueDatabase {
         failover_.Prefer(index);
         co_await ReplaceLeaderIfSlow(index);
       }
-      if (!status.ok() && announced_position_) {
+      if (!status.ok() && announced_progress_) {
         auto post = RunOnExecutor(loop_, threads_,
-                                  std::bind_front(PostEtcdPosition, addresses_[index],
-                                                  certificate_directory_, *announced_position_));
+                                  std::bind_front(PostEtcdProgress, addresses_[index],
+                                                  certificate_directory_, *announced_progress_));
         // It fails unless the member is waiting to start.
         std::ignore = co_await post;
       }
@@ -174,7 +174,7 @@ class EtcdStore final : public KeyValueDatabase {
   std::uint64_t min_quota_ = 0;
   std::vector<std::uint64_t> member_ids_;
   LeaderSelector leader_selector_;
-  std::optional<EtcdPosition> announced_position_;
+  std::optional<EtcdProgress> announced_progress_;
   std::set<std::string> unreachable_members_;
   ThreadPool threads_;
   TaskScope tasks_;

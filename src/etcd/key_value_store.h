@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
-#include "protocol/meta_position_messages.h"
+#include "protocol/etcd_progress_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/version.h"
 
@@ -93,7 +93,7 @@ class KeyValueStore {
 struct DatabaseStatus {
   Revision revision = 0;
   MetadataSpace space;
-  RaftPosition entry;  // Committed, and at or after the one that made `revision`.
+  RaftEntryId entry;  // Committed, and at or after the one that made `revision`.
 };
 
 // A KeyValueStore with the maintenance calls of etcd.
@@ -105,8 +105,8 @@ class KeyValueDatabase : public KeyValueStore {
   virtual Task<Status> Compact(Revision revision) = 0;
   // Starts a new term, if the database has another member to take over.
   virtual Task<Status> TransferLeadership() { co_return Status(ENOTSUP, "it has no members"); }
-  // From now on sends `position` to the members that wait to start, if the database has members.
-  virtual void AnnouncePosition(const EtcdPosition& /*position*/) {}
+  // From now on sends `progress` to the members that wait to start, if the database has members.
+  virtual void AnnounceProgress(const EtcdProgress& /*progress*/) {}
 };
 
 }  // namespace stripeflow

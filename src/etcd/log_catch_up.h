@@ -1,14 +1,14 @@
 #pragma once
 
 #include "etcd/etcd_member.h"
-#include "protocol/meta_position_messages.h"
+#include "protocol/etcd_progress_messages.h"
 
 namespace stripeflow {
 
 // A running member whose log has every committed entry.
 struct LogSource {
   std::uint64_t member_id = 0;
-  RaftPosition log_end;
+  RaftEntryId log_end;
 };
 
 // Runs etcd for the stopped `member` until its log reaches that of `source`. No other member and no

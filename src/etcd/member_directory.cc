@@ -53,7 +53,7 @@ Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
   if (log_paths.status().code() == ENOENT) return MemberData();
   SF_RETURN_IF_ERROR(log_paths);
   SF_ASSIGN_OR_RETURN(const FileTimes log, ReadFileTimes(log_paths->back()));
-  SF_ASSIGN_OR_RETURN(const RaftPosition log_end, ReadLogEnd(data_directory + kLogPath));
+  SF_ASSIGN_OR_RETURN(const RaftEntryId log_end, ReadLogEnd(data_directory + kLogPath));
   const Result<FileTimes> stamp = ReadFileTimes(data_directory + kStampPath);
   const Result<std::string> stamp_time = ReadTextFile(data_directory + kStampTimePath);
   // rsync skips an unchanged stamp, but setting the log's modification time is a later change.

@@ -5,7 +5,7 @@
 
 #include "base/result.h"
 #include "etcd/rollback_record.h"
-#include "protocol/meta_position_messages.h"
+#include "protocol/etcd_progress_messages.h"
 
 namespace stripeflow {
 
@@ -22,7 +22,7 @@ inline constexpr std::uint64_t kInitialRaftTerm = 1;
 
 struct MemberData {
   MemberDataState state = MemberDataState::kEmpty;
-  RaftPosition log_end;
+  RaftEntryId log_end;
   bool is_restored = false;     // By "etcdctl snapshot restore", and it has got no entry since.
   std::string backup_revision;  // From ReadBackupRevision, if it is restored.
 };

@@ -34,18 +34,18 @@ Result<httplib::Response> SendRequest(const std::string& address,
 // Returns 0 if `metrics` has no sample `name`.
 double ParseSample(const std::string& metrics, std::string_view name) {
   const std::string prefix = fmt::format("\n{} ", name);
-  const std::size_t position = metrics.find(prefix);
-  if (position == std::string::npos) return 0;
-  return std::strtod(metrics.c_str() + position + prefix.size(), nullptr);
+  const std::size_t offset = metrics.find(prefix);
+  if (offset == std::string::npos) return 0;
+  return std::strtod(metrics.c_str() + offset + prefix.size(), nullptr);
 }
 
 }  // namespace
 
-Status PostEtcdPosition(const std::string& address, const std::string& certificate_directory,
-                        const EtcdPosition& position) {
-  const std::string body(AsString(Encode(position)));
+Status PostEtcdProgress(const std::string& address, const std::string& certificate_directory,
+                        const EtcdProgress& progress) {
+  const std::string body(AsString(Encode(progress)));
   const auto post = [&](httplib::SSLClient& client) {
-    return client.Post(kEtcdPositionPath, body, "application/octet-stream");
+    return client.Post(kEtcdProgressPath, body, "application/octet-stream");
   };
   return SendRequest(address, certificate_directory, post).status();
 }

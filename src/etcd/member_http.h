@@ -5,14 +5,14 @@
 
 #include "base/result.h"
 #include "etcd/leader_selector.h"
-#include "protocol/meta_position_messages.h"
+#include "protocol/etcd_progress_messages.h"
 
 // Blocking HTTPS requests to the client port of an etcd member. `address` is "host:port". A member
 // that does not answer gives kMetaUnavailableError.
 namespace stripeflow {
 
-// Served by a member that is starting. The body is an encoded EtcdPosition.
-inline constexpr const char* kEtcdPositionPath = "/stripeflow/position";
+// Served by a member that is starting. The body is an encoded EtcdProgress.
+inline constexpr const char* kEtcdProgressPath = "/stripeflow/position";
 
 // What etcd 3.4 reports only in its metrics.
 struct EtcdMetrics {
@@ -23,7 +23,7 @@ struct EtcdMetrics {
 Result<EtcdMetrics> FetchEtcdMetrics(const std::string& address,
                                      const std::string& certificate_directory);
 
-Status PostEtcdPosition(const std::string& address, const std::string& certificate_directory,
-                        const EtcdPosition& position);
+Status PostEtcdProgress(const std::string& address, const std::string& certificate_directory,
+                        const EtcdProgress& progress);
 
 }  // namespace stripeflow

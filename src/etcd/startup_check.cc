@@ -23,7 +23,7 @@ constexpr int kHttpOk = 200;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kMessageInterval = 5s;
 constexpr Duration kCallTimeout = 3s;
-// In this time, every running server's position arrives through some metadata service.
+// In this time, every running server's progress arrives through some metadata service.
 constexpr Duration kAnnouncementTime = 3s;
 // A member does not answer between its check and the start of etcd.
 constexpr Duration kMinAbsenceTime = 3s;
@@ -35,7 +35,7 @@ enum class PeerState : std::uint8_t { kEmpty, kWaiting, kCatchingUp, kRunning };
 struct Peer {
   std::size_t index = 0;
   PeerState state = PeerState::kRunning;
-  RaftPosition log_end;                                    // If it is waiting.
+  RaftEntryId log_end;                                     // If it is waiting.
   nlohmann::json known_members = nlohmann::json::array();  // If it is running.
   std::string backup_revision;                             // If it is waiting after a restore.
 };
@@ -98,7 +98,7 @@ class StartupCheck {
       return Peer{index, PeerState::kCatchingUp};
     }
     if (response->status == kHttpStatusOfWaitingMember) {
-      SF_ASSIGN_OR_RETURN(const auto log_end, Decode<RaftPosition>(AsBytes(response->body)));
+      SF_ASSIGN_OR_RETURN(const auto log_end, Decode<RaftEntryId>(AsBytes(response->body)));
       return Peer{.index = index,
                   .state = PeerState::kWaiting,
                   .log_end = log_end,
@@ -147,7 +147,7 @@ class StartupCheck {
   }
 
   // Empty if `peer` may be, or follow, a leader that was elected before this member started.
-  std::optional<RaftPosition> FindLogEnd(const Peer& peer) const {
+  std::optional<RaftEntryId> FindLogEnd(const Peer& peer) const {
     if (const auto log_end = listener_->FindCandidateLogEnd(GetMemberId(peer))) return log_end;
     const auto entry = restarted_log_ends_.find(peer.index);
     if (entry == restarted_log_ends_.end()) return std::nullopt;
@@ -202,7 +202,7 @@ class StartupCheck {
                          data_.backup_revision, member_.peer_addresses[peer.index],
                          peer.backup_revision);
       }
-      const std::uint64_t term = FindLogEnd(peer).value_or(RaftPosition()).term;
+      const std::uint64_t term = FindLogEnd(peer).value_or(RaftEntryId()).term;
       if (term > kInitialRaftTerm) unrestored_index = peer.index;
       if (term != kInitialRaftTerm) continue;
       ++restored_count;
@@ -223,7 +223,7 @@ class StartupCheck {
   Result<StartupPlan> CheckVoteIsSafe(const PeerSurvey& survey) {
     if (data_.is_restored) SF_RETURN_IF_ERROR(CheckPeersAreRestored(survey));
     const bool is_election_overdue = loop_->Now() - running_count_change_time_ >= kElectionTime;
-    const bool is_current = CheckReachesCommittedPosition(data_.log_end).ok();
+    const bool is_current = CheckReachesCommittedProgress(data_.log_end).ok();
     if (running_count_ >= majority_count_) {
       const Status status = JoinServingMajority(survey);
       if (status.ok()) return StartupPlan();
@@ -261,7 +261,7 @@ class StartupCheck {
         return MakeError(EAGAIN, "the member at {} to start first", address);
       }
       if (peer.state != PeerState::kRunning) continue;
-      const std::optional<RaftPosition> log_end = FindLogEnd(peer);
+      const std::optional<RaftEntryId> log_end = FindLogEnd(peer);
       if (!log_end) {
         // A member with a hung disk answers but never asks, so it counts as absent.
         absence = MakeError(EAGAIN, "the member at {} to ask for a vote", address);
@@ -277,34 +277,34 @@ class StartupCheck {
     if (plan.log_source && loop_->Now() - answer_count_change_time_ < kMinAbsenceTime) {
       return absence;
     }
-    const Status status = CheckReachesCommittedPosition(longest.log_end);
+    const Status status = CheckReachesCommittedProgress(longest.log_end);
     if (status.ok()) return plan;
     return MakeError(EAGAIN, "{}; {}", absence.message(), status.message());
   }
 
-  Result<EtcdPosition> GetAnnouncedPosition() const {
+  Result<EtcdProgress> GetAnnouncedProgress() const {
     const std::optional<StartupListener::Announcement> announcement = listener_->GetAnnouncement();
-    if (!announcement || announcement->position.cluster_id == 0 ||
+    if (!announcement || announcement->progress.cluster_id == 0 ||
         announcement->age < kAnnouncementTime) {
       return MakeError(EAGAIN,
-                       "no storage server or metadata service has reported etcd's position");
+                       "no storage server or metadata service has reported etcd's progress");
     }
-    return announcement->position;
+    return announcement->progress;
   }
 
   // A peer that has not served since its start answers no read of its RollbackRecord. This member
   // waits instead of exiting, because terms and indexes recur in a rolled-back log.
   Status CheckPeerIsNotRolledBack(const Peer& peer) const {
-    const std::optional<RaftPosition> peer_end = FindLogEnd(peer);
+    const std::optional<RaftEntryId> peer_end = FindLogEnd(peer);
     if (!peer_end) return {};
     const bool is_peer_ahead = *peer_end > data_.log_end;
     if (is_peer_ahead && running_count_ >= majority_count_) {
-      SF_RETURN_IF_ERROR(GetAnnouncedPosition().status().WithContext("the other members to serve"));
+      SF_RETURN_IF_ERROR(GetAnnouncedProgress().status().WithContext("the other members to serve"));
     }
     const std::optional<StartupListener::Announcement> announcement = listener_->GetAnnouncement();
-    const RaftPosition entry =
-        announcement ? announcement->position.rolled_back_entry : RaftPosition();
-    if (entry == RaftPosition() || *peer_end < entry) return {};
+    const RaftEntryId entry =
+        announcement ? announcement->progress.rolled_back_entry : RaftEntryId();
+    if (entry == RaftEntryId() || *peer_end < entry) return {};
     // A shorter log would keep its own entries of a term that this log has too.
     if (!is_peer_ahead && peer_end->term != entry.term) return {};
     if (data_.log_end >= entry && data_.log_end.term == peer_end->term) return {};
@@ -315,13 +315,13 @@ class StartupCheck {
         member_.peer_addresses[peer.index], member_.data_directory);
   }
 
-  Status CheckReachesCommittedPosition(RaftPosition log_end) const {
+  Status CheckReachesCommittedProgress(RaftEntryId log_end) const {
     if (data_.state != MemberDataState::kOriginal) {
       return MakeError(EAGAIN, "the files in data_directory={} were copied or restored",
                        member_.data_directory);
     }
-    SF_ASSIGN_OR_RETURN(const EtcdPosition position, GetAnnouncedPosition());
-    const RaftPosition& committed = position.entry;
+    SF_ASSIGN_OR_RETURN(const EtcdProgress progress, GetAnnouncedProgress());
+    const RaftEntryId& committed = progress.entry;
     if (log_end >= committed) return {};
     return MakeError(EAGAIN,
                      "the longest log ends at term={} index={}, but term={} index={} was committed",
@@ -388,7 +388,7 @@ class StartupCheck {
   std::unique_ptr<EtcdClient> client_;
   std::unique_ptr<StartupListener> listener_;
   // By index, for the peers that were seen before they ran etcd.
-  std::map<std::size_t, RaftPosition> restarted_log_ends_;
+  std::map<std::size_t, RaftEntryId> restarted_log_ends_;
   bool has_restored_peer_started_ = false;
   std::size_t answer_count_ = 0;
   TimePoint answer_count_change_time_;

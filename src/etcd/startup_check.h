@@ -15,7 +15,7 @@ namespace stripeflow {
 // - The others commit an entry without it. It is refused if they were rolled back in its absence:
 //   its history may then be the only one with the last changes.
 // - All members answer. The longest logs start first, and only as many as a majority needs.
-// - Its log, or that of a running member, reaches the position that the metadata services and the
+// - Its log, or that of a running member, reaches the progress that the metadata services and the
 //   storage servers have seen committed. Files that are known to be copies do not start this way.
 // In the last two cases, a member that relies on the log of another first receives that log.
 // It waits instead if the services have found that log to be rolled back.

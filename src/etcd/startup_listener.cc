@@ -39,7 +39,7 @@ Result<std::unique_ptr<StartupListener>> StartupListener::Create(const EtcdMembe
     reply.status = kHttpServiceUnavailable;
   });
   SF_ASSIGN_OR_RETURN(auto client_server, CreateTlsServer(paths));
-  client_server->Post(kEtcdPositionPath,
+  client_server->Post(kEtcdProgressPath,
                       [self = listener.get()](const httplib::Request& request, httplib::Response&) {
                         self->HandleAnnouncement(request.body);
                       });
@@ -52,7 +52,7 @@ Result<std::unique_ptr<StartupListener>> StartupListener::Create(const EtcdMembe
   return listener;
 }
 
-std::optional<RaftPosition> StartupListener::FindCandidateLogEnd(std::uint64_t member_id) const {
+std::optional<RaftEntryId> StartupListener::FindCandidateLogEnd(std::uint64_t member_id) const {
   const std::lock_guard lock(mutex_);
   const auto entry = candidate_log_ends_.find(member_id);
   if (entry == candidate_log_ends_.end()) return std::nullopt;
@@ -61,8 +61,8 @@ std::optional<RaftPosition> StartupListener::FindCandidateLogEnd(std::uint64_t m
 
 std::optional<StartupListener::Announcement> StartupListener::GetAnnouncement() const {
   const std::lock_guard lock(mutex_);
-  if (!announced_position_) return std::nullopt;
-  return Announcement{*announced_position_,
+  if (!announced_progress_) return std::nullopt;
+  return Announcement{*announced_progress_,
                       std::chrono::steady_clock::now() - first_announcement_time_};
 }
 
@@ -74,15 +74,15 @@ void StartupListener::HandleRaftMessage(const std::string& body) {
 }
 
 void StartupListener::HandleAnnouncement(const std::string& body) {
-  const Result<EtcdPosition> position = Decode<EtcdPosition>(AsBytes(body));
-  if (!position.ok()) return;
+  const Result<EtcdProgress> progress = Decode<EtcdProgress>(AsBytes(body));
+  if (!progress.ok()) return;
   const std::lock_guard lock(mutex_);
-  // The first real position starts the time in which the other servers can report theirs.
-  if (!announced_position_ || (announced_position_->cluster_id == 0 && position->cluster_id != 0)) {
+  // The first real progress starts the time in which the other servers can report theirs.
+  if (!announced_progress_ || (announced_progress_->cluster_id == 0 && progress->cluster_id != 0)) {
     first_announcement_time_ = std::chrono::steady_clock::now();
   }
-  if (!announced_position_) announced_position_ = *position;
-  announced_position_->Merge(*position);
+  if (!announced_progress_) announced_progress_ = *progress;
+  announced_progress_->Merge(*progress);
 }
 
 }  // namespace stripeflow

@@ -14,7 +14,7 @@ namespace stripeflow {
 inline constexpr const char* kMemberListPath = "/members";
 // The answers of a StartupListener on that path. etcd takes them for failed requests.
 inline constexpr int kHttpStatusOfEmptyMember = 204;
-inline constexpr int kHttpStatusOfWaitingMember = 202;  // The body is its encoded RaftPosition.
+inline constexpr int kHttpStatusOfWaitingMember = 202;  // The body is its encoded RaftEntryId.
 // In that answer of a restored member: MemberData::backup_revision.
 inline constexpr const char* kBackupRevisionHeader = "Backup-Revision";
 
@@ -23,7 +23,7 @@ inline constexpr const char* kBackupRevisionHeader = "Backup-Revision";
 class StartupListener {
  public:
   struct Announcement {
-    EtcdPosition position;  // The latest of all services.
+    EtcdProgress progress;  // The latest of all services.
     Duration age{};         // Since the first one arrived.
   };
 
@@ -31,7 +31,7 @@ class StartupListener {
                                                          const MemberData& data);
 
   // A running member without a leader sends the end of its log with each request for a vote.
-  std::optional<RaftPosition> FindCandidateLogEnd(std::uint64_t member_id) const;
+  std::optional<RaftEntryId> FindCandidateLogEnd(std::uint64_t member_id) const;
   std::optional<Announcement> GetAnnouncement() const;
 
  private:
@@ -39,8 +39,8 @@ class StartupListener {
   void HandleAnnouncement(const std::string& body);
 
   mutable std::mutex mutex_;
-  std::map<std::uint64_t, RaftPosition> candidate_log_ends_;
-  std::optional<EtcdPosition> announced_position_;
+  std::map<std::uint64_t, RaftEntryId> candidate_log_ends_;
+  std::optional<EtcdProgress> announced_progress_;
   std::chrono::steady_clock::time_point first_announcement_time_;
   std::vector<std::unique_ptr<HttpListener>> listeners_;
 };

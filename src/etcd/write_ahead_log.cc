@@ -18,9 +18,9 @@ constexpr std::uint64_t kFrameAlignment = 8;
 constexpr std::uint64_t kMaxRecordSize = 64 * kMiB;
 
 struct LogFileEnd {
-  std::optional<RaftPosition> last_entry;
+  std::optional<RaftEntryId> last_entry;
   // A snapshot from the leader replaces the entries before it, once a state record commits it.
-  RaftPosition last_snapshot;
+  RaftEntryId last_snapshot;
 };
 
 std::optional<etcd::LogRecord> ReadRecord(std::istream& file) {
@@ -42,7 +42,7 @@ Result<LogFileEnd> ReadLogFile(const std::string& path) {
   if (!file) return MakeSystemError("open " + path);
   LogFileEnd end;
   std::uint32_t crc = 0;
-  RaftPosition newest_snapshot;
+  RaftEntryId newest_snapshot;
   std::uint64_t committed_index = 0;
   while (const std::optional<etcd::LogRecord> record = ReadRecord(file)) {
     crc = record->type() == etcd::LogRecord::CRC ? record->crc()
@@ -78,15 +78,15 @@ Result<std::vector<std::string>> ListLogFiles(const std::string& log_directory) 
   return paths;
 }
 
-Result<RaftPosition> ReadLogEnd(const std::string& log_directory) {
+Result<RaftEntryId> ReadLogEnd(const std::string& log_directory) {
   SF_ASSIGN_OR_RETURN(std::vector<std::string> paths, ListLogFiles(log_directory));
-  RaftPosition position;
+  RaftEntryId log_end;
   for (; !paths.empty(); paths.pop_back()) {
     SF_ASSIGN_OR_RETURN(const LogFileEnd end, ReadLogFile(paths.back()));
-    position = std::max(position, end.last_snapshot);
-    if (end.last_entry) return std::max(position, *end.last_entry);
+    log_end = std::max(log_end, end.last_snapshot);
+    if (end.last_entry) return std::max(log_end, *end.last_entry);
   }
-  return position;
+  return log_end;
 }
 
 }  // namespace stripeflow

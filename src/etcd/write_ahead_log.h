@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "protocol/meta_position_messages.h"
+#include "protocol/etcd_progress_messages.h"
 
 namespace stripeflow {
 
@@ -12,8 +12,8 @@ namespace stripeflow {
 // creates the directory by a rename, once it holds the first file.
 Result<std::vector<std::string>> ListLogFiles(const std::string& log_directory);
 
-// The position with which a stopped member would take part in an election. Like etcd, it ignores a
+// The entry with which a stopped member would take part in an election. Like etcd, it ignores a
 // torn record at the end of the log.
-Result<RaftPosition> ReadLogEnd(const std::string& log_directory);
+Result<RaftEntryId> ReadLogEnd(const std::string& log_directory);
 
 }  // namespace stripeflow

@@ -28,7 +28,7 @@
 #include "meta/placement/weights.h"
 #include "meta/quota/load_table.h"
 #include "meta/quota/quota_manager.h"
-#include "meta/restore/etcd_position_sampler.h"
+#include "meta/restore/etcd_progress_sampler.h"
 #include "meta/restore/restore_manager.h"
 #include "meta/restore/revision_mapper.h"
 #include "meta/restore/skipped_files.h"
@@ -80,9 +80,9 @@ class RunningService final : public MetaService {
  public:
   RunningService(EventLoop& loop, Network& network, KeyValueDatabase& store,
                  const ClusterSettings& settings, const MetaServiceOptions& options,
-                 std::unique_ptr<EtcdPositionExchange> exchange, std::unique_ptr<Service> service)
+                 std::unique_ptr<EtcdProgressExchange> exchange, std::unique_ptr<Service> service)
       : exchange_(std::move(exchange)),
-        expects_position_keepers_(options.expects_position_keepers),
+        expects_progress_keepers_(options.expects_progress_keepers),
         database_(store),
         ordered_store_(database_),
         measured_store_(loop, ordered_store_),
@@ -331,7 +331,7 @@ class RunningService final : public MetaService {
 
   template <typename Reply>
   Task<Result<Reply>> RunIfConfirmed(Task<Result<Reply>> call, bool needs_witnesses) {
-    if (expects_position_keepers_ && views_.cached_view().servers.empty()) {
+    if (expects_progress_keepers_ && views_.cached_view().servers.empty()) {
       SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
       // Only a server's disk tells a new cluster from one whose etcd has lost its data.
       if (view->servers.empty()) co_return Status(kMetaUnavailableError, kNoServerMessage);
@@ -481,13 +481,13 @@ class RunningService final : public MetaService {
     if (!status.ok()) spdlog::warn("maintenance failed: {}", status.message());
   }
 
-  std::unique_ptr<EtcdPositionExchange> exchange_;
-  const bool expects_position_keepers_;
+  std::unique_ptr<EtcdProgressExchange> exchange_;
+  const bool expects_progress_keepers_;
   RevisionMapper database_;
   LogOrderedStore ordered_store_;
   MeasuredStore measured_store_;
   RollbackGuard guard_;
-  EtcdPositionSampler sampler_;
+  EtcdProgressSampler sampler_;
   LeasedStore leased_store_;
   BatchingStore batching_store_;
   RecordingStore store_;
@@ -521,7 +521,7 @@ class RunningService final : public MetaService {
   std::unique_ptr<Service> service_;
 };
 
-Status AuthorizeCreation(const EtcdPositionExchange& exchange, const MetaServiceOptions& options) {
+Status AuthorizeCreation(const EtcdProgressExchange& exchange, const MetaServiceOptions& options) {
   const Status status = exchange.KnowsCluster()
                             ? Status(EEXIST, "a storage server has the data of one")
                             : options.authorize_creation(exchange.GetServerCount());
@@ -534,7 +534,7 @@ Status AuthorizeCreation(const EtcdPositionExchange& exchange, const MetaService
 
 Task<Result<ClusterSettings>> WaitForSettings(EventLoop& loop, KeyValueStore& store,
                                               Service& service,
-                                              const EtcdPositionExchange& exchange,
+                                              const EtcdProgressExchange& exchange,
                                               const MetaServiceOptions& options) {
   OperationRunner runner(loop, store);
   bool may_create = !options.authorize_creation;
@@ -566,13 +566,13 @@ Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, 
                                                                KeyValueDatabase& store,
                                                                MetaServiceOptions options) {
   auto exchange =
-      std::make_unique<meta::EtcdPositionExchange>(loop, store, options.expects_position_keepers);
+      std::make_unique<meta::EtcdProgressExchange>(loop, store, options.expects_progress_keepers);
   const ServiceOptions service_options{.listen_address = options.listen_address,
                                        .cluster_key = options.cluster_key};
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));
   // etcd may be waiting for this call. Any other fails until etcd has answered.
-  service->HandleCalls<ExchangeEtcdPositionRequest>(
-      [&exchange = *exchange](CallContext& context, ExchangeEtcdPositionRequest request) {
+  service->HandleCalls<ExchangeEtcdProgressRequest>(
+      [&exchange = *exchange](CallContext& context, ExchangeEtcdProgressRequest request) {
         return exchange.Exchange(context.session, request);
       });
   SF_CO_ASSIGN_OR_RETURN(const auto settings,

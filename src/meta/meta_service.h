@@ -32,8 +32,8 @@ struct MetaServiceOptions {
   bool has_failover = true;                       // Ignored without parity.
   Duration rebuild_delay = kDefaultRebuildDelay;  // From a failover to the start of the rebuild.
   PoolLimits pool_limits;
-  // Whether each live storage server has an EtcdPositionKeeper, which a change must wait for.
-  bool expects_position_keepers = false;
+  // Whether each live storage server has an EtcdProgressKeeper, which a change must wait for.
+  bool expects_progress_keepers = false;
   // The event log is compacted when more events than this are older than a lease duration.
   std::uint32_t max_event_count = 16384;
   // If set, an empty store becomes a new cluster only after a success of this, and only if no

@@ -373,17 +373,17 @@ struct ListGroupsRequest {
   SF_FIELDS(token, ranges, fences_writers)
 };
 
-enum class RestoreOutcome : std::uint8_t { kAbsent, kReadable, kUnrecoverable, kDiskFull };
+enum class RepairOutcome : std::uint8_t { kAbsent, kReadable, kUnrecoverable, kDiskFull };
 
-struct RestoreReply {
-  std::vector<RestoreOutcome> outcomes;  // One for each key.
+struct RepairFragmentsReply {
+  std::vector<RepairOutcome> outcomes;  // One for each key.
   SF_FIELDS(outcomes)
 };
 
 // Makes the home store those of its fragments that are missing, remote or damaged.
-struct RestoreRequest {
+struct RepairFragmentsRequest {
   static constexpr MessageType kType = 71;
-  using Reply = RestoreReply;
+  using Reply = RepairFragmentsReply;
   PassToken token;
   std::vector<FragmentKey> keys;
   SF_FIELDS(token, keys)

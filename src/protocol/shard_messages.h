@@ -68,7 +68,7 @@ struct RelocationOrder {
 };
 
 struct Relocation {
-  RestoreOutcome outcome = RestoreOutcome::kAbsent;
+  RepairOutcome outcome = RepairOutcome::kAbsent;
   ServerId delegate = kNoServer;  // With kReadable: the server that has an intact copy.
   SF_FIELDS(outcome, delegate)
 };
@@ -78,7 +78,8 @@ struct RelocateReply {
   SF_FIELDS(relocations)
 };
 
-// The RestoreRequest of a pass to an acting owner: makes sure that delegates store the fragments.
+// The RepairFragmentsRequest of a pass to an acting owner: makes sure that delegates store the
+// fragments.
 struct RelocateRequest {
   static constexpr MessageType kType = 103;
   using Reply = RelocateReply;

@@ -39,8 +39,8 @@ enum class RedundancyPhase : std::uint8_t { kCatchingUp, kRebuilding, kHealthy }
 // Counters run from the start of the process.
 struct RedundancyStatistics {
   RedundancyPhase phase = RedundancyPhase::kHealthy;
-  std::uint64_t rebuilt_bytes = 0;         // Missing data restored from parity.
-  std::uint64_t remaining_bytes = 0;       // Missing data that is not restored yet.
+  std::uint64_t rebuilt_bytes = 0;         // Missing data repaired from parity.
+  std::uint64_t remaining_bytes = 0;       // Missing data that is not repaired yet.
   std::uint64_t remaining_file_count = 0;  // Files that still wait for re-protection.
   std::uint64_t returned_bytes = 0;        // Handed-off data pulled back from delegates.
   std::uint64_t repaired_bytes = 0;        // Data replaced after a checksum error.

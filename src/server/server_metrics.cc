@@ -61,8 +61,8 @@ void AddRedundancyMetrics(MetricList& list, const HandoffStatus& handoff,
                 handoff.handed_off_bytes);
   list.AddValue("delegated_bytes_total", "Data accepted for other homes", handoff.delegated_bytes);
   list.AddValue("returned_bytes_total", "Data pulled back from delegates", handoff.returned_bytes);
-  list.AddValue("rebuilt_bytes_total", "Missing data restored", statistics.rebuilt_bytes);
-  list.AddValue("rebuild_remaining_bytes", "Missing data not yet restored",
+  list.AddValue("rebuilt_bytes_total", "Missing data repaired", statistics.rebuilt_bytes);
+  list.AddValue("rebuild_remaining_bytes", "Missing data not yet repaired",
                 statistics.remaining_bytes);
   list.AddValue("rebuild_remaining_files", "Files not yet protected again",
                 statistics.remaining_file_count);

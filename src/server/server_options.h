@@ -7,7 +7,7 @@
 #include "base/event_loop.h"
 #include "net/credentials.h"
 #include "protocol/data_messages.h"
-#include "protocol/meta_position_messages.h"
+#include "protocol/etcd_progress_messages.h"
 #include "protocol/rebuild_reserve.h"
 
 namespace stripeflow {
@@ -63,7 +63,7 @@ struct ServerOptions {
   // DirectoryStore::lock_id. A restart with the same value need not wait for the old lease to
   // expire.
   std::string lock_id;
-  // The latest that this process knows; EtcdPositionKeeper updates it.
+  // The latest that this process knows; EtcdProgressKeeper updates it.
   std::shared_ptr<const EtcdChange> last_etcd_change = std::make_shared<EtcdChange>();
   // Required, except for an acting owner. It must outlive the server.
   SnapshotFile* snapshot_file = nullptr;

@@ -18,7 +18,7 @@ struct DirectoryStore {
   std::string lock_id;
 };
 
-// The server whose records may be given up, because parity restores them or the operator accepts
+// The server whose records may be given up, because parity repairs them or the operator accepts
 // it.
 struct LossPermit {
   std::uint64_t cluster_id = 0;

@@ -116,7 +116,7 @@ TEST(LifecycleTest, ServersRejoinAfterEtcdIsRestoredFromAnOlderBackup) {
   EXPECT_TRUE(IsOk(cluster.Run({"bench", "--total-size", "16MiB"})));
 }
 
-TEST(LifecycleTest, ADamagedEtcdPositionIsNoEvidenceOfARollback) {
+TEST(LifecycleTest, ADamagedEtcdProgressIsNoEvidenceOfARollback) {
   const TestCluster cluster({"--servers", "2"});
   ASSERT_TRUE(IsOk(cluster.Run({"mkdir", "sf:/first"})));
   cluster.Stop(Server(1));

@@ -75,7 +75,7 @@ class EtcdMemberTest : public EtcdFixture {
     ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/later"})));
     ASSERT_TRUE(WaitUntil([&] {
       std::ifstream file(cluster_.GetDataDirectory(Server(0)) + "/etcd_position");
-      EtcdPosition position;
+      EtcdProgress position;
       file >> position.cluster_id >> position.generation >> position.revision;
       return position.revision > revision;
     }));
@@ -506,20 +506,20 @@ TEST_F(EtcdMemberTest, AMemberWithoutAMajoritySavesNoBackup) {
 
 TEST_F(EtcdMemberTest, TheEndOfTheLogIsItsLastIntactEntry) {
   const std::string marker = "the value in the last entry that counts";
-  const RaftPosition earlier_entry = GetValue(GetStatus(0)).entry;
+  const RaftEntryId earlier_entry = GetValue(GetStatus(0)).entry;
   const Transaction write{.puts = {{"/marker", marker}}};
   ASSERT_TRUE(IsOk(loop_->RunTask(client_->Execute(0, write, 10s))));
   // The member has flushed an entry before it applies a later one.
   ASSERT_TRUE(WaitUntil([&] { return IsServing(0); }));
   cluster_.Kill(Etcd(0));
   const std::string directory = cluster_.GetDataDirectory(Etcd(0)) + "/member/wal";
-  const RaftPosition log_end = GetValue(ReadLogEnd(directory));
+  const RaftEntryId log_end = GetValue(ReadLogEnd(directory));
 
   const std::string path = GetValue(ListLogFiles(directory)).back();
   const std::size_t offset = GetValue(ReadTextFile(path, kGiB)).find(marker);
   ASSERT_NE(offset, std::string::npos);
   std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put('\0');
-  const RaftPosition torn_log_end = GetValue(ReadLogEnd(directory));
+  const RaftEntryId torn_log_end = GetValue(ReadLogEnd(directory));
   EXPECT_GE(torn_log_end, earlier_entry);
   EXPECT_LT(torn_log_end, log_end);
 }

@@ -6,6 +6,7 @@
 #include "protocol/commit_messages.h"
 #include "protocol/confirmation_messages.h"
 #include "protocol/data_messages.h"
+#include "protocol/etcd_progress_messages.h"
 #include "protocol/fence_messages.h"
 #include "protocol/format_messages.h"
 #include "protocol/guarantee_messages.h"
@@ -15,7 +16,6 @@
 #include "protocol/meta_create_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/meta_placement_messages.h"
-#include "protocol/meta_position_messages.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/meta_watermark_messages.h"
@@ -42,7 +42,7 @@ using ServerRequests = std::tuple<
     TruncateVersionRequest, CommitRequest, LocationRequest, SizeRequest, SizeBatchRequest,
     ChangeRequest, SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest,
     StatusRequest, ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
-    OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
+    OpenWindowRequest, ListGroupsRequest, RepairFragmentsRequest, TrimRequest, BuildGroupRequest,
     FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest, ListStoredFilesRequest,
     UpdateMigrationRequest, ListMigrationsRequest, DamageRequest, DigestRequest, FileDigestsRequest,
     FindProtectedRequest, ExtendWindowRequest, PinRequest, PeerPositionRequest, RefreshViewRequest,
@@ -68,7 +68,7 @@ using MetaRequests = std::tuple<
     ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
     ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
     ApplyStagedReplacementsRequest, StageReplacementRequest, ReportUnreachableRequest,
-    PublishPositionRequest, ExchangeEtcdPositionRequest, UpdateWitnessesRequest,
+    PublishPositionRequest, ExchangeEtcdProgressRequest, UpdateWitnessesRequest,
     AllowUnlistedCopiesRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest,
     RecordAppendVersionsRequest, FindLaterAppendRequest, GetSupportedFormatsRequest,
     GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest, ReportFreeSpaceRequest,

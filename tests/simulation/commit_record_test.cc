@@ -20,7 +20,7 @@ std::vector<simulator::DriveContents> TakeSnapshots(Scenario& scenario) {
   return snapshots;
 }
 
-LogPosition ReadEtcdPosition(const Scenario& scenario, ServerId id) {
+LogPosition ReadEtcdProgress(const Scenario& scenario, ServerId id) {
   return std::max(scenario.ReadEtcdValue<ServerProgress>(meta::kServerLeases.GetKey(id)).position,
                   scenario.ReadEtcdValue<LogPosition>(meta::kLogPositions.GetKey(id)));
 }
@@ -110,7 +110,7 @@ TEST_P(CommitRecordTest, ARollbackByOneWriteIsDetectedBesideAnyAbsentDomain) {
     const simulator::DriveContents snapshot = home.drive().contents();
     scenario_->metas()[0]->Kill();
     scenario_->Write(*file_, kUnit);
-    ASSERT_LT(ReadEtcdPosition(*scenario_, home.id()), home.store()->GetPosition());
+    ASSERT_LT(ReadEtcdProgress(*scenario_, home.id()), home.store()->GetPosition());
     ServerNode& absent = scenario_->GetHome(*file_, step * kStripeSize);
     absent.CutPower();
     home.ReplaceDrive(snapshot);
@@ -214,7 +214,7 @@ TEST(ReturningProcessTest, ARollbackBeforeItReopensItsDiskIsDetectedBesideAnyAbs
     home.ReplaceDriveAtReopen(home.drive().contents());
     scenario.Write(file, kUnit);
     home.SetPaused(true);
-    ASSERT_LT(ReadEtcdPosition(scenario, home.id()), home.store()->GetPosition());
+    ASSERT_LT(ReadEtcdProgress(scenario, home.id()), home.store()->GetPosition());
     scenario.RunFor(3 * scenario.config.lease_duration);
     ServerNode& absent = scenario.GetHome(file, step * kStripeSize);
     absent.CutPower();
@@ -275,10 +275,10 @@ TEST(PositionPublicationTest, AReplyToAPeerFollowsThePublication) {
   scenario.Write(file, kUnit);
   ServerNode& home = scenario.GetHome(file, 0);
   const LogPosition position = home.store()->GetPosition();
-  ASSERT_LT(ReadEtcdPosition(scenario, home.id()), position);
+  ASSERT_LT(ReadEtcdProgress(scenario, home.id()), position);
   SF_EXPECT_OK(scenario.Run(
       scenario.CallServer(home, ListStoredFilesRequest(), scenario.simulator.Now() + 1s)));
-  EXPECT_GE(ReadEtcdPosition(scenario, home.id()), position);
+  EXPECT_GE(ReadEtcdProgress(scenario, home.id()), position);
 }
 
 TEST(PositionPublicationTest, WithTwoDomainsAWriteFollowsThePublicationOfAllItsRecords) {
@@ -287,7 +287,7 @@ TEST(PositionPublicationTest, WithTwoDomainsAWriteFollowsThePublicationOfAllItsR
   scenario.RunFor(3s);
   scenario.Write(file, {0, 4 * kStripeSize});
   for (const auto& server : scenario.servers())
-    EXPECT_GE(ReadEtcdPosition(scenario, server->id()), server->store()->GetPosition());
+    EXPECT_GE(ReadEtcdProgress(scenario, server->id()), server->store()->GetPosition());
 }
 
 }  // namespace

@@ -109,7 +109,7 @@ Task<Status> MappedPages::WritePages(KernelPages::Transfer& transfer,
     data = kernel_bytes;
   }
   const WriteExtent pages{extent.offset, *data};
-  SF_CO_RETURN_IF_ERROR(co_await RestoreCopies(pages));
+  SF_CO_RETURN_IF_ERROR(co_await RecreateCopies(pages));
   fence_.RecordChange(extent);
   const Status status = co_await WriteChanges(link_, node_, pages, transfer);
   const std::vector<WriteExtent> changes = copies.FindChanges(pages.offset, pages.data);
@@ -170,7 +170,7 @@ void MappedPages::ApplyRunningChanges(std::uint64_t offset, MutableByteView byte
   }
 }
 
-Task<Status> MappedPages::RestoreCopies(WriteExtent pages) {
+Task<Status> MappedPages::RecreateCopies(WriteExtent pages) {
   PageCopies& copies = node_.page_copies;
   const Extent extent{pages.offset, pages.data.size()};
   const auto is_evicted = [&](std::uint64_t offset) { return copies.IsEvicted(offset); };
@@ -180,7 +180,7 @@ Task<Status> MappedPages::RestoreCopies(WriteExtent pages) {
   for (const std::uint64_t offset : copies.ListPages(extent)) {
     const std::size_t start = offset - extent.offset;
     if (!is_evicted(offset) ||
-        copies.RestoreCopy(offset, GetPage(pages.data, start), GetPage(file_bytes, start))) {
+        copies.RecreateCopy(offset, GetPage(pages.data, start), GetPage(file_bytes, start))) {
       continue;
     }
     // The next access reads the pages again.
@@ -355,7 +355,7 @@ Task<MappedPages::Outcome> MappedPages::ComputeChanges(Update& update) {
     const ByteView bytes = GetPage(update.file_bytes, offset - extent.offset);
     if (is_evicted(offset)) {
       if (!kernel_pages->contains(offset)) continue;
-      if (!copies.RestoreCopy(offset, kernel_pages->at(offset), bytes)) co_return Outcome::kFailed;
+      if (!copies.RecreateCopy(offset, kernel_pages->at(offset), bytes)) co_return Outcome::kFailed;
     }
     // The bytes of a failed write-back cannot be told from those of the change.
     if (copies.HasFailedWrite(offset)) co_return Outcome::kFailed;

@@ -86,7 +86,7 @@ class MappedPages final : public KernelPages::Updater {
   Task<Status> WritePages(KernelPages::Transfer& transfer, std::optional<ByteView> data);
   Task<Result<ByteVector>> ReadKernelBytes(Extent extent);
   Task<std::optional<PageMap>> ReadKernelPages(Extent extent);
-  Task<Status> RestoreCopies(WriteExtent pages);
+  Task<Status> RecreateCopies(WriteExtent pages);
   // Gives `bytes` the changes that updates are storing. If `defers_stores`, those that differed are
   // checked again afterwards.
   void ApplyRunningChanges(std::uint64_t offset, MutableByteView bytes, bool defers_stores);

@@ -162,7 +162,7 @@ void PageCopies::EvictCopies(std::size_t size, const Function<bool(Extent)>& is_
   }
 }
 
-bool PageCopies::RestoreCopy(std::uint64_t offset, ByteView kernel_bytes, ByteView file_bytes) {
+bool PageCopies::RecreateCopy(std::uint64_t offset, ByteView kernel_bytes, ByteView file_bytes) {
   const std::optional<ByteVector> base =
       FindCommonBase(PadPage(file_bytes), PadPage(kernel_bytes), GetHash(offset));
   if (base) SetCopy(offset, *base);

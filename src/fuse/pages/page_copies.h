@@ -57,7 +57,7 @@ class PageCopies {
                    std::size_t max_total_size = kMaxTotalSize);
   // Computes an evicted copy from the page's bytes in the kernel and in the file, each of which may
   // lack trailing zeros. Returns false if their changes are interleaved.
-  bool RestoreCopy(std::uint64_t offset, ByteView kernel_bytes, ByteView file_bytes);
+  bool RecreateCopy(std::uint64_t offset, ByteView kernel_bytes, ByteView file_bytes);
 
   bool is_empty() const { return blocks_.empty(); }
   void Clear();

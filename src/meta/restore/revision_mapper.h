@@ -22,8 +22,8 @@ class RevisionMapper final : public KeyValueDatabase {
   Task<Status> Compact(Revision revision) override {
     return database_.Compact(UnmapRevision(revision));
   }
-  void AnnouncePosition(const EtcdPosition& position) override {
-    database_.AnnouncePosition(position);
+  void AnnounceProgress(const EtcdProgress& progress) override {
+    database_.AnnounceProgress(progress);
   }
 
  private:

@@ -251,7 +251,7 @@ void RollbackGuard::NoteRollback(std::string description, std::vector<Comparison
 }
 
 Task<Result<bool>> RollbackGuard::AnnounceRollback(std::vector<Comparison> evidence) {
-  const Result<RaftPosition> entry = co_await exchange_.GetDistinctEntry();
+  const Result<RaftEntryId> entry = co_await exchange_.GetDistinctEntry();
   const Transaction check{.comparisons = std::move(evidence)};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(check));
   // The next poll repeats it, so a missing `entry` need not delay the record.

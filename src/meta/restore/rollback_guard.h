@@ -3,7 +3,7 @@
 #include <string>
 
 #include "meta/key_value/operation.h"
-#include "meta/restore/etcd_position_exchange.h"
+#include "meta/restore/etcd_progress_exchange.h"
 
 namespace stripeflow::meta {
 
@@ -25,7 +25,7 @@ class RollbackGuard final : public KeyValueStore {
   static constexpr Duration kPollInterval = 250ms;
 
   // `store` must not merge transactions.
-  RollbackGuard(EventLoop& loop, KeyValueStore& store, EtcdPositionExchange& exchange)
+  RollbackGuard(EventLoop& loop, KeyValueStore& store, EtcdProgressExchange& exchange)
       : loop_(loop), store_(store), exchange_(exchange) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
@@ -66,7 +66,7 @@ class RollbackGuard final : public KeyValueStore {
 
   EventLoop& loop_;
   KeyValueStore& store_;
-  EtcdPositionExchange& exchange_;
+  EtcdProgressExchange& exchange_;
   std::uint64_t generation_ = 0;
   std::uint64_t term_ = 0;
   bool has_polled_ = false;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "meta/membership/view_cache.h"
-#include "meta/restore/etcd_position_exchange.h"
+#include "meta/restore/etcd_progress_exchange.h"
 #include "meta/restore/rollback_guard.h"
 
 namespace stripeflow::meta {
@@ -12,7 +12,7 @@ class WitnessUpdater {
   static constexpr Duration kPollInterval = 100ms;
 
   WitnessUpdater(OperationRunner& runner, ViewCache& views, const RollbackGuard& guard,
-                 EtcdPositionExchange& exchange)
+                 EtcdProgressExchange& exchange)
       : runner_(runner), views_(views), guard_(guard), exchange_(exchange) {}
 
   // Fails with kMetaUnavailableError if a majority of the present witnesses does not answer.
@@ -29,7 +29,7 @@ class WitnessUpdater {
   OperationRunner& runner_;
   ViewCache& views_;
   const RollbackGuard& guard_;
-  EtcdPositionExchange& exchange_;
+  EtcdProgressExchange& exchange_;
   Revision view_revision_ = 0;
   WitnessSet selected_members_;  // For the view at `view_revision_`.
 };

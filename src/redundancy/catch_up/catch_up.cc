@@ -479,7 +479,7 @@ Status CatchUp::AddRecentFile(const ScannedFile& scanned) {
     SF_RETURN_IF_ERROR(ValidateOffsets(range));
     file.ranges.push_back(range);
   }
-  // The disk was rolled back, and a member that is not restored leaves its group incomplete.
+  // The disk was rolled back, and a member that is not repaired leaves its group incomplete.
   if (!scanned.members.empty()) file.ranges.push_back(kAllOffsets);
   file.ranges = CoverExtents(std::move(file.ranges), kMaxRecentRangeCount);
   return {};

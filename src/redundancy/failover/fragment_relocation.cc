@@ -96,19 +96,19 @@ Task<Result<RelocateReply>> RelocationService::HandleRelocate(RelocateRequest re
 
 Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, RelocationOrder order) {
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, order.key));
-  if (!stored) co_return Relocation{RestoreOutcome::kAbsent};
+  if (!stored) co_return Relocation{RepairOutcome::kAbsent};
   const FragmentEntry& entry = stored->entry;
   if (entry.state == FragmentState::kRemote && !order.replaces_copy) {
     const Status status = co_await VerifyCopy(file, entry);
-    if (status.ok()) co_return Relocation{RestoreOutcome::kReadable, entry.delegate};
+    if (status.ok()) co_return Relocation{RepairOutcome::kReadable, entry.delegate};
     if (!IsLossError(status)) co_return status;
   }
   const Status status = co_await StoreCopy(file, entry.fragment, order.delegate);
-  if (status.code() == ENOSPC) co_return Relocation{RestoreOutcome::kDiskFull};
+  if (status.code() == ENOSPC) co_return Relocation{RepairOutcome::kDiskFull};
   if (IsLossError(status)) {
     SF_CO_ASSIGN_OR_RETURN(const auto current,
                            co_await context_.store.GetFragment(file, order.key));
-    co_return Relocation{current ? RestoreOutcome::kUnrecoverable : RestoreOutcome::kAbsent};
+    co_return Relocation{current ? RepairOutcome::kUnrecoverable : RepairOutcome::kAbsent};
   }
   SF_CO_RETURN_IF_ERROR(status);
   const Record record = PutFragment{file, {entry.fragment, FragmentState::kRemote, order.delegate}};
@@ -122,7 +122,7 @@ Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, Reloca
                                     Dependency{context_.server_id(), context_.options.incarnation}};
     std::ignore = co_await context_.peers.Call(entry.delegate, release, kIndexCallTimeout);
   }
-  co_return Relocation{RestoreOutcome::kReadable, order.delegate};
+  co_return Relocation{RepairOutcome::kReadable, order.delegate};
 }
 
 Task<Status> RelocationService::VerifyCopy(FileId file, const FragmentEntry& entry) {

@@ -165,7 +165,7 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
   const auto pull = [&](std::size_t index) -> Task<Status> {
     const FragmentEntry& entry = window[index].entry;
     if (entry.state == FragmentState::kStored) co_return Status();
-    // An unfinished rebuild restores the missing fragments itself, and the reconciler frees dead
+    // An unfinished rebuild repairs the missing fragments itself, and the reconciler frees dead
     // ones.
     if (entry.state == FragmentState::kMissing &&
         (context_.has_lost_records || window[index].live_extents.empty())) {
@@ -175,10 +175,10 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
       is_at_home = false;
       co_return Status();
     }
-    const Result<RestoreOutcome> outcome =
-        co_await recovery_.Restore(file, entry.fragment.GetKey());
+    const Result<RepairOutcome> outcome =
+        co_await recovery_.RepairFragment(file, entry.fragment.GetKey());
     // The delegate's read error may be transient.
-    if (outcome.ok() && *outcome == RestoreOutcome::kUnrecoverable &&
+    if (outcome.ok() && *outcome == RepairOutcome::kUnrecoverable &&
         entry.state == FragmentState::kRemote && !window[index].live_extents.empty()) {
       is_at_home = false;
     }

@@ -47,7 +47,7 @@ PassService::PassService(RedundancyContext& context, CatchUp& catch_up, Fragment
   context.HandleCalls(*this, &PassService::HandleOpenWindow);
   context.HandleCalls(*this, &PassService::HandleExtendWindow);
   context.HandleCalls(*this, &PassService::HandleListGroups);
-  context.HandleCalls(*this, &PassService::HandleRestore);
+  context.HandleCalls(*this, &PassService::HandleRepair);
   context.HandleCalls(*this, &PassService::HandleTrim);
   context.HandleCalls(*this, &PassService::HandleBuildGroup);
   context.HandleCalls(*this, &PassService::HandleFree);
@@ -213,19 +213,18 @@ Task<Result<GroupPage>> PassService::HandleListGroups(ListGroupsRequest request)
   co_return co_await ListGroupsInRanges(context_.store, request.token.file, request.ranges);
 }
 
-Task<Result<RestoreReply>> PassService::HandleRestore(RestoreRequest request) {
+Task<Result<RepairFragmentsReply>> PassService::HandleRepair(RepairFragmentsRequest request) {
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
-  RestoreReply reply;
+  RepairFragmentsReply reply;
   reply.outcomes.resize(request.keys.size());
-  const auto restore = [&](std::size_t index) -> Task<Status> {
-    const Result<RestoreOutcome> outcome =
-        co_await recovery_.Restore(request.token.file, request.keys[index]);
+  const auto repair = [&](std::size_t index) -> Task<Status> {
+    const Result<RepairOutcome> outcome =
+        co_await recovery_.RepairFragment(request.token.file, request.keys[index]);
     if (outcome.status().code() != ENOSPC) SF_CO_RETURN_IF_ERROR(outcome.status());
-    reply.outcomes[index] = outcome.ok() ? *outcome : RestoreOutcome::kDiskFull;
+    reply.outcomes[index] = outcome.ok() ? *outcome : RepairOutcome::kDiskFull;
     co_return Status();
   };
-  SF_CO_RETURN_IF_ERROR(
-      co_await TryForEach(request.keys.size(), kConcurrentFragmentCount, restore));
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(request.keys.size(), kConcurrentFragmentCount, repair));
   co_return reply;
 }
 

@@ -50,7 +50,7 @@ class PassService {
   Task<Result<Window>> HandleOpenWindow(OpenWindowRequest request);
   Task<Result<Window>> HandleExtendWindow(ExtendWindowRequest request);
   Task<Result<GroupPage>> HandleListGroups(ListGroupsRequest request);
-  Task<Result<RestoreReply>> HandleRestore(RestoreRequest request);
+  Task<Result<RepairFragmentsReply>> HandleRepair(RepairFragmentsRequest request);
   Task<Result<TrimReply>> HandleTrim(TrimRequest request);
   Task<Result<EmptyReply>> HandleBuildGroup(BuildGroupRequest request);
   Task<Result<EmptyReply>> HandleFree(FreeRequest request);

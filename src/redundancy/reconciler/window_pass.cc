@@ -19,7 +19,7 @@ constexpr std::size_t kConcurrentCallCount = 64;
 constexpr std::size_t kConcurrentBuildCount = 64;
 constexpr std::size_t kMaxKeyCountPerCall = 4096;
 // Bounds the data that one call moves.
-constexpr std::size_t kMaxRestoreCountPerCall = 512;
+constexpr std::size_t kMaxRepairCountPerCall = 512;
 // Bounds the descriptors of one window for server sets of any size.
 constexpr std::size_t kFullPageServerCount = 64;
 
@@ -112,9 +112,9 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
   AddOutsideMembers();
   CheckScope();
   if (needed_scope_) co_return Status();
-  SF_CO_RETURN_IF_ERROR(co_await RestoreFragments());
+  SF_CO_RETURN_IF_ERROR(co_await RepairFragments());
   // A shard can exceed its disk after a failover, so a repair must not wait for room at the home.
-  if (is_repair_ && LacksSpace(state_)) co_return co_await RestoreAtDelegates();
+  if (is_repair_ && LacksSpace(state_)) co_return co_await RepairAtDelegates();
   co_return Status();
 }
 
@@ -313,27 +313,27 @@ void WindowPass::CheckScope() {
 
 // The homes are asked after the holders: a group follows its members, so a member that is absent
 // now has been freed.
-Task<Status> WindowPass::RestoreFragments() {
+Task<Status> WindowPass::RepairFragments() {
   std::map<ServerId, std::vector<FragmentKey>> keys;
   for (const auto& [key, known] : state_.fragments) {
     if (!known.is_readable && !known.live_extents.empty()) keys[key.home].push_back(key);
   }
-  const auto restore = [this](ServerId home, const std::vector<FragmentKey>& home_keys) {
-    return RestoreAtHome(home, home_keys);
+  const auto repair = [this](ServerId home, const std::vector<FragmentKey>& home_keys) {
+    return RepairAtHome(home, home_keys);
   };
-  co_return co_await TryForEachServer(keys, restore);
+  co_return co_await TryForEachServer(keys, repair);
 }
 
-Task<Status> WindowPass::RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys) {
+Task<Status> WindowPass::RepairAtHome(ServerId home, const std::vector<FragmentKey>& keys) {
   for (auto first = keys.begin(); first != keys.end();) {
-    const auto last = first + std::min<std::size_t>(keys.end() - first, kMaxRestoreCountPerCall);
+    const auto last = first + std::min<std::size_t>(keys.end() - first, kMaxRepairCountPerCall);
     const std::span<const FragmentKey> batch(first, last);
-    SF_CO_ASSIGN_OR_RETURN(const auto outcomes, co_await CallRestore(home, batch));
-    for (const RestoreOutcome outcome : outcomes) {
+    SF_CO_ASSIGN_OR_RETURN(const auto outcomes, co_await CallRepair(home, batch));
+    for (const RepairOutcome outcome : outcomes) {
       const auto known = state_.fragments.find(*first++);
-      known->second.is_readable = outcome == RestoreOutcome::kReadable;
-      known->second.lacks_space = outcome == RestoreOutcome::kDiskFull;
-      if (outcome != RestoreOutcome::kAbsent) continue;
+      known->second.is_readable = outcome == RepairOutcome::kReadable;
+      known->second.lacks_space = outcome == RepairOutcome::kDiskFull;
+      if (outcome != RepairOutcome::kAbsent) continue;
       // Its location was revoked, so the bytes that it hid are live again.
       if (!known->second.is_outside) co_return MakeError(kRetryError, "a live fragment is gone");
       state_.fragments.erase(known);
@@ -342,11 +342,11 @@ Task<Status> WindowPass::RestoreAtHome(ServerId home, const std::vector<Fragment
   co_return Status();
 }
 
-Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRestore(
-    ServerId home, std::span<const FragmentKey> keys) {
+Task<Result<std::vector<RepairOutcome>>> WindowPass::CallRepair(ServerId home,
+                                                                std::span<const FragmentKey> keys) {
   if (!state_.acting_servers.contains(home)) {
-    const RestoreRequest request{token_, {keys.begin(), keys.end()}};
-    SF_CO_ASSIGN_OR_RETURN(RestoreReply reply,
+    const RepairFragmentsRequest request{token_, {keys.begin(), keys.end()}};
+    SF_CO_ASSIGN_OR_RETURN(RepairFragmentsReply reply,
                            co_await context_.peers.Call(home, request, kDataCallTimeout));
     SF_CO_RETURN_IF_ERROR(CheckCount(reply.outcomes.size(), keys.size()));
     co_return std::move(reply.outcomes);
@@ -354,22 +354,22 @@ Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRestore(
   co_return co_await CallRelocate(home, keys);
 }
 
-Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRelocate(
+Task<Result<std::vector<RepairOutcome>>> WindowPass::CallRelocate(
     ServerId home, std::span<const FragmentKey> keys) {
   const RelocateRequest request{token_.file,
                                 ChooseDelegates(context_.loop, state_, disk_servers_, keys)};
   SF_CO_ASSIGN_OR_RETURN(const RelocateReply reply,
                          co_await context_.peers.Call(home, request, kDataCallTimeout));
   SF_CO_RETURN_IF_ERROR(CheckCount(reply.relocations.size(), keys.size()));
-  std::vector<RestoreOutcome> outcomes;
+  std::vector<RepairOutcome> outcomes;
   bool has_found_full_delegate = false;
   for (const Relocation& relocation : reply.relocations) {
     const RelocationOrder& order = request.orders[outcomes.size()];
     outcomes.push_back(relocation.outcome);
-    if (relocation.outcome == RestoreOutcome::kDiskFull) {
+    if (relocation.outcome == RepairOutcome::kDiskFull) {
       has_found_full_delegate |= std::exchange(state_.spare_bytes.at(order.delegate), 0) != 0;
     }
-    if (relocation.outcome != RestoreOutcome::kReadable) continue;
+    if (relocation.outcome != RepairOutcome::kReadable) continue;
     FragmentEntry& entry = state_.fragments.at(order.key).entry;
     entry.state = FragmentState::kRemote;
     entry.delegate = relocation.delegate;
@@ -384,7 +384,7 @@ bool WindowPass::HasPossibleHolders(const FragmentEntry& entry) const {
              disk_servers_, {entry.fragment.home, entry.delegate})) >= state_.parity_count;
 }
 
-Task<Status> WindowPass::RestoreAtDelegates() {
+Task<Status> WindowPass::RepairAtDelegates() {
   std::vector<KnownFragment*> fragments;
   for (auto& [key, known] : state_.fragments) {
     if (known.lacks_space && known.entry.state == FragmentState::kRemote &&
@@ -393,11 +393,11 @@ Task<Status> WindowPass::RestoreAtDelegates() {
       fragments.push_back(&known);
     }
   }
-  const auto restore = [&](std::size_t index) { return RestoreAtDelegate(*fragments[index]); };
-  co_return co_await TryForEach(fragments.size(), kConcurrentCallCount, restore);
+  const auto repair = [&](std::size_t index) { return RepairAtDelegate(*fragments[index]); };
+  co_return co_await TryForEach(fragments.size(), kConcurrentCallCount, repair);
 }
 
-Task<Status> WindowPass::RestoreAtDelegate(KnownFragment& known) {
+Task<Status> WindowPass::RepairAtDelegate(KnownFragment& known) {
   const FragmentEntry& entry = known.entry;
   Status status = co_await VerifyCopyOnDisk(context_.peers, token_.file, entry);
   if (IsLossError(status)) {

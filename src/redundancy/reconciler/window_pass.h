@@ -56,20 +56,20 @@ class WindowPass {
   void AddRow(ServerId holder, ParityGroup record);
   void AddOutsideMembers();
   void CheckScope();
-  Task<Status> RestoreFragments();
-  Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
-  Task<Result<std::vector<RestoreOutcome>>> CallRestore(ServerId home,
+  Task<Status> RepairFragments();
+  Task<Status> RepairAtHome(ServerId home, const std::vector<FragmentKey>& keys);
+  Task<Result<std::vector<RepairOutcome>>> CallRepair(ServerId home,
+                                                      std::span<const FragmentKey> keys);
+  // CallRepair for an acting owner. It is repeated without the delegates that turn out to be full.
+  Task<Result<std::vector<RepairOutcome>>> CallRelocate(ServerId home,
                                                         std::span<const FragmentKey> keys);
-  // CallRestore for an acting owner. It is repeated without the delegates that turn out to be full.
-  Task<Result<std::vector<RestoreOutcome>>> CallRelocate(ServerId home,
-                                                         std::span<const FragmentKey> keys);
   // Whether each row has a disk outside the domains of the home and delegate of the kRemote
   // `entry`.
   bool HasPossibleHolders(const FragmentEntry& entry) const;
-  // Runs RestoreAtDelegate for the kRemote fragments that lack space at their homes.
-  Task<Status> RestoreAtDelegates();
+  // Runs RepairAtDelegate for the kRemote fragments that lack space at their homes.
+  Task<Status> RepairAtDelegates();
   // Verifies the delegate's copy, or has it stored again. Sets `stays_at_delegate` on success.
-  Task<Status> RestoreAtDelegate(KnownFragment& known);
+  Task<Status> RepairAtDelegate(KnownFragment& known);
 
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;

@@ -120,7 +120,7 @@ class Planner {
     });
   }
 
-  // The pass has tried to restore every live fragment, so any other outcome is a loss.
+  // The pass has tried to repair every live fragment, so any other outcome is a loss.
   static bool IsAtDelegate(const KnownFragment& known) {
     return known.entry.state == FragmentState::kRemote &&
            (known.lacks_space || known.live_extents.empty());

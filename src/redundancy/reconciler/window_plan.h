@@ -15,7 +15,7 @@ struct KnownFragment : WindowFragment {
   // Known only as a member of a group in the window, so its other groups are unknown, and all its
   // bytes count as live.
   bool is_outside = false;
-  bool lacks_space = false;  // It is not lost, but its home has no room to restore it.
+  bool lacks_space = false;  // It is not lost, but its home has no room to repair it.
   // Its home has no room for it, so it is readable at its delegate, and protected there.
   bool stays_at_delegate = false;
 };
@@ -39,7 +39,7 @@ struct WindowState {
     return !acting_servers.contains(known.entry.fragment.home) && !known.stays_at_delegate;
   }
 
-  // The server on which the data is, or will be once it is restored.
+  // The server on which the data is, or will be once it is repaired.
   ServerId GetLocation(const KnownFragment& known) const {
     return !CanStoreAtHome(known) && known.entry.state == FragmentState::kRemote
                ? known.entry.delegate

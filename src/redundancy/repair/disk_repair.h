@@ -8,7 +8,7 @@
 
 namespace stripeflow {
 
-// Completes a PendingRepair after the catch-up: restores this home's missing data, then has the
+// Completes a PendingRepair after the catch-up: repairs this home's missing data, then has the
 // coordinators replace the parity that the disk may have held. It keeps no state of its own, since
 // the order and the kMissing entries survive a crash.
 class DiskRepair {

@@ -155,7 +155,7 @@ Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGrou
                                                          FragmentKey key, IoPriority priority) {
   const GroupMember* target = FindMember(group, key);
   if (target == nullptr) co_return MakeNoGroupError(file, key);
-  // A home restores its fragments in the order of the logs. An acting owner goes file by file, and
+  // A home repairs its fragments in the order of the logs. An acting owner goes file by file, and
   // prefetching would then read each disk up to eight times.
   const FetchOptions options{.priority = priority,
                              .is_sequential = priority == IoPriority::kBackground &&

@@ -110,19 +110,19 @@ Task<Result<SharedBytes>> FragmentRecovery::ReadOrRecover(FileId file, FragmentK
   co_return co_await Recover(file, stored->entry, priority);
 }
 
-Task<Result<RestoreOutcome>> FragmentRecovery::Restore(FileId file, FragmentKey key) {
+Task<Result<RepairOutcome>> FragmentRecovery::RepairFragment(FileId file, FragmentKey key) {
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, key));
-  if (!stored) co_return RestoreOutcome::kAbsent;
-  if (IsReadable(file, stored->entry)) co_return RestoreOutcome::kReadable;
+  if (!stored) co_return RepairOutcome::kAbsent;
+  if (IsReadable(file, stored->entry)) co_return RepairOutcome::kReadable;
   // The disk is tried first, because the read error that made it unreadable may be transient.
   const Result<SharedBytes> data = co_await ReadOrRecover(file, key, IoPriority::kBackground);
   if (data.ok()) {
     ForgetUnrecoverable(file, key);
-    co_return RestoreOutcome::kReadable;
+    co_return RepairOutcome::kReadable;
   }
   if (!IsLossError(data.status())) co_return data.status();
   SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, stored->entry));
-  co_return RestoreOutcome::kUnrecoverable;
+  co_return RepairOutcome::kUnrecoverable;
 }
 
 Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const FragmentEntry& entry,
@@ -164,11 +164,11 @@ Task<Result<bool>> FragmentRecovery::CountsAsLost(FileId file, const Layout& lay
                                                   FragmentKey key, Duration blocked_time) {
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
   if (key.version < state.GetDamageVersion(key.home) || IsUnrecoverable(file, key)) co_return true;
-  // A pass also restores the members outside its window, which may be dead. It keeps their groups.
+  // A pass also repairs the members outside its window, which may be dead. It keeps their groups.
   SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
   if (!is_live) co_return true;
   // Passes keep the other members of a lost fragment's group, wherever that is, so a disk that
-  // returns after the rebuild still restores it.
+  // returns after the rebuild still repairs it.
   if (blocked_time >= kBlockedRebuildTimeout &&
       IsRebuildingDeadServers(context_.peers.view(), layout)) {
     co_return true;

@@ -27,7 +27,7 @@ class FragmentRecovery {
   // no such fragment.
   Task<Result<SharedBytes>> ReadOrRecover(FileId file, FragmentKey key, IoPriority priority);
   // Makes this home store the fragment. Fails only if a later attempt may succeed.
-  Task<Result<RestoreOutcome>> Restore(FileId file, FragmentKey key);
+  Task<Result<RepairOutcome>> RepairFragment(FileId file, FragmentKey key);
   // Returns the data of a fragment of this home from any server that has a copy. A client that has
   // changed delegates leaves a second one, and a rebuild one of a fragment that this disk has.
   Task<Result<ByteVector>> FetchOtherCopy(FileId file, const FragmentEntry& entry,

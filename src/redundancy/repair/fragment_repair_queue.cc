@@ -14,7 +14,7 @@ constexpr std::size_t kWindowFragmentCount = 128;
 constexpr std::size_t kMaxWindowCount = 1 << 18;
 // 48 MiB. Beyond it, the order is only approximate.
 constexpr std::size_t kMaxFragmentCount = 1 << 20;
-constexpr std::size_t kConcurrentRestoreCount = 128;
+constexpr std::size_t kConcurrentRepairCount = 128;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ FragmentRepairQueue::FragmentRepairQueue(RedundancyContext& context, FragmentRec
     : context_(context),
       recovery_(recovery),
       drain_mutex_(context.loop, 1),
-      restore_ended_(context.loop) {}
+      repair_ended_(context.loop) {}
 
 Task<> FragmentRepairQueue::AddFile(FileId file) {
   PendingWindow rest{file};
@@ -68,12 +68,12 @@ Task<> FragmentRepairQueue::Drain() {
       co_await LoadNextWindow();
       continue;
     }
-    while (restores_.size() >= kConcurrentRestoreCount) co_await restore_ended_.Wait();
-    restores_.Spawn(RestoreFragment(fragments_.top()));
+    while (repairs_.size() >= kConcurrentRepairCount) co_await repair_ended_.Wait();
+    repairs_.Spawn(RepairFragment(fragments_.top()));
     fragments_.pop();
   }
   fragments_ = {};
-  while (restores_.size() != 0) co_await restore_ended_.Wait();
+  while (repairs_.size() != 0) co_await repair_ended_.Wait();
 }
 
 bool FragmentRepairQueue::IsWindowNext() const {
@@ -91,15 +91,16 @@ Task<> FragmentRepairQueue::LoadNextWindow() {
   }
 }
 
-Task<> FragmentRepairQueue::RestoreFragment(PendingFragment fragment) {
-  const auto restore = [&]() -> Task<Status> {
+Task<> FragmentRepairQueue::RepairFragment(PendingFragment fragment) {
+  const auto repair = [&]() -> Task<Status> {
     const TimePoint start_time = context_.loop.Now();
-    const Result<RestoreOutcome> outcome = co_await recovery_.Restore(fragment.file, fragment.key);
+    const Result<RepairOutcome> outcome =
+        co_await recovery_.RepairFragment(fragment.file, fragment.key);
     co_await context_.throttle.YieldToForeground(start_time);
     co_return outcome.status();
   };
-  co_await RetryUntilDone(context_, fmt::format("the rebuild of file={}", fragment.file), restore);
-  restore_ended_.NotifyAll();
+  co_await RetryUntilDone(context_, fmt::format("the rebuild of file={}", fragment.file), repair);
+  repair_ended_.NotifyAll();
 }
 
 }  // namespace stripeflow

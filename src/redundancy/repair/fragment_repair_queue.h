@@ -7,7 +7,7 @@
 
 namespace stripeflow {
 
-// Restores this home's missing fragments in the order in which they were written, across files. The
+// Repairs this home's missing fragments in the order in which they were written, across files. The
 // peers' logs have about the same order, so their reads are nearly sequential. In bounded memory:
 // it keeps the ranges of windows, and lists a window's fragments again when their turn comes.
 class FragmentRepairQueue {
@@ -16,7 +16,7 @@ class FragmentRepairQueue {
 
   // Adds the live missing fragments of `file`. It drains the queue whenever that is full.
   Task<> AddFile(FileId file);
-  // Finishes once every added fragment is restored, or has turned out to be lost or deleted.
+  // Finishes once every added fragment is repaired, or has turned out to be lost or deleted.
   Task<> Drain();
 
  private:
@@ -36,15 +36,15 @@ class FragmentRepairQueue {
   Task<std::vector<PendingFragment>> ListMissingFragments(PendingWindow& window);
   bool IsWindowNext() const;
   Task<> LoadNextWindow();
-  Task<> RestoreFragment(PendingFragment fragment);
+  Task<> RepairFragment(PendingFragment fragment);
 
   RedundancyContext& context_;
   FragmentRecovery& recovery_;
   std::multimap<Version, PendingWindow> windows_;  // By their lowest `write_version`.
   std::priority_queue<PendingFragment, std::vector<PendingFragment>, std::greater<>> fragments_;
   Semaphore drain_mutex_;
-  Condition restore_ended_;
-  TaskScope restores_;
+  Condition repair_ended_;
+  TaskScope repairs_;
 };
 
 }  // namespace stripeflow

@@ -21,7 +21,7 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
   // An acting owner no longer lists a fragment whose lone row another member's home has freed, but
   // its cache still has it.
   if (!is_live && !(context_.IsActing() && entry.state == FragmentState::kMissing)) co_return false;
-  // Without the fence first, which would end every pass that tries to restore a lost fragment.
+  // Without the fence first, which would end every pass that tries to repair a lost fragment.
   FindGroupRequest request{file, key, context_.options.incarnation};
   SF_CO_ASSIGN_OR_RETURN(RowSurvey survey, co_await SurveyRows(layout, entry, request));
   if (survey.MayHaveBeenProtected()) co_return false;

@@ -54,7 +54,7 @@ Task<> PositionPublisher::PublishInEtcd() {
   PublishPositionRequest request{server_id_, incarnation_};
   Timer fallback_timer(loop_);
   for (Duration latency{};;) {
-    while (GetEtcdPosition() >= requested_position_) co_await changed_.Wait();
+    while (GetEtcdProgress() >= requested_position_) co_await changed_.Wait();
     const Duration fallback_delay =
         std::clamp(kFallbackLatencyFactor * latency, kMinFallbackDelay, kMaxFallbackDelay);
     fallback_timer.StartAfter(fallback_delay, [this] {
@@ -77,12 +77,12 @@ Task<> PositionPublisher::PublishInEtcd() {
   }
 }
 
-LogPosition PositionPublisher::GetEtcdPosition() const {
+LogPosition PositionPublisher::GetEtcdProgress() const {
   return std::max(etcd_position_, membership_.heartbeat_position());
 }
 
 LogPosition PositionPublisher::GetPublishedPosition() const {
-  LogPosition position = GetEtcdPosition();
+  LogPosition position = GetEtcdProgress();
   if (needs_peer_) position = std::min(position, replicator_.single_copy_position());
   return std::max(position, replicator_.replicated_position());
 }

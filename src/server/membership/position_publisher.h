@@ -22,7 +22,7 @@ class PositionPublisher {
 
  private:
   Task<> PublishInEtcd();
-  LogPosition GetEtcdPosition() const;
+  LogPosition GetEtcdProgress() const;
   LogPosition GetPublishedPosition() const;
 
   MetaClient& meta_;

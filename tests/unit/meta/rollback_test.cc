@@ -293,7 +293,7 @@ TEST_F(RollbackTest, NeitherAChangeNorItsRetrySucceedsBeforeItsLogPositionIsKnow
   faults_.is_status_unavailable = false;
   const Revision revision = database_.GetStatus().revision;
   ASSERT_TRUE(RunTask(client->meta.Remove({{.path = "/new"}}, GetDeadline())).ok());
-  const auto position = RunTask(client->meta.Call(ExchangeEtcdPositionRequest(), GetDeadline()));
+  const auto position = RunTask(client->meta.Call(ExchangeEtcdProgressRequest(), GetDeadline()));
   ASSERT_TRUE(position.ok());
   EXPECT_GT(position->position.revision, revision);
 }

@@ -11,7 +11,7 @@ class WitnessQuorumTest : public MetaFixture {
 
   void RestartServices() {
     for (std::size_t index = 0; index < kServiceCount; ++index) {
-      EXPECT_TRUE(StartService(index, {.expects_position_keepers = true}).ok());
+      EXPECT_TRUE(StartService(index, {.expects_progress_keepers = true}).ok());
     }
   }
 
@@ -32,8 +32,8 @@ class WitnessQuorumTest : public MetaFixture {
 
   Task<> ExchangePositions(ServerId server, Duration save_time) {
     MetaClient& meta = witnesses_[server]->meta;
-    for (EtcdPosition position;;) {
-      const ExchangeEtcdPositionRequest request{position, server, saved_changes_[server]};
+    for (EtcdProgress position;;) {
+      const ExchangeEtcdProgressRequest request{position, server, saved_changes_[server]};
       const auto reply = co_await meta.Call(request, GetDeadline());
       if (!reply.ok()) continue;
       position = reply->position;

@@ -1,31 +1,31 @@
 #pragma once
 
-#include "meta/restore/etcd_position_exchange.h"
+#include "meta/restore/etcd_progress_exchange.h"
 #include "meta/restore/rollback_guard.h"
 
 namespace stripeflow::meta {
 
-// Marks each change as an EtcdChange, and asks etcd for its log position, since the reply to a
-// transaction lacks it. A transaction succeeds only once the announced position includes every
+// Marks each change as an EtcdChange, and asks etcd for its progress, since the reply to a
+// transaction lacks it. A transaction succeeds only once the announced progress includes every
 // change that it can have seen; otherwise two members that both lack one could pass their startup
 // check.
 // Renewals of leases do not count as changes, so the servers of an idle cluster store nothing.
-class EtcdPositionSampler final : public KeyValueStore {
+class EtcdProgressSampler final : public KeyValueStore {
  public:
-  EtcdPositionSampler(EventLoop& loop, RollbackGuard& guard, KeyValueDatabase& database,
-                      EtcdPositionExchange& exchange, std::uint64_t cluster_id);
+  EtcdProgressSampler(EventLoop& loop, RollbackGuard& guard, KeyValueDatabase& database,
+                      EtcdProgressExchange& exchange, std::uint64_t cluster_id);
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
-  // Succeeds once the announced position includes `revision`.
+  // Succeeds once the announced progress includes `revision`.
   Task<Status> WaitForSample(Revision revision);
 
  private:
-  Task<> SamplePositions();
+  Task<> SampleProgress();
 
   EventLoop& loop_;
   RollbackGuard& guard_;
   KeyValueDatabase& database_;
-  EtcdPositionExchange& exchange_;
+  EtcdProgressExchange& exchange_;
   const std::uint64_t cluster_id_;
   const std::uint64_t writer_id_;
   std::uint64_t term_ = 0;

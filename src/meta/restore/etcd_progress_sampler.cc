@@ -1,4 +1,4 @@
-#include "meta/restore/etcd_position_sampler.h"
+#include "meta/restore/etcd_progress_sampler.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -13,8 +13,8 @@ bool IsChange(const Put& put) {
 
 }  // namespace
 
-EtcdPositionSampler::EtcdPositionSampler(EventLoop& loop, RollbackGuard& guard,
-                                         KeyValueDatabase& database, EtcdPositionExchange& exchange,
+EtcdProgressSampler::EtcdProgressSampler(EventLoop& loop, RollbackGuard& guard,
+                                         KeyValueDatabase& database, EtcdProgressExchange& exchange,
                                          std::uint64_t cluster_id)
     : loop_(loop),
       guard_(guard),
@@ -26,7 +26,7 @@ EtcdPositionSampler::EtcdPositionSampler(EventLoop& loop, RollbackGuard& guard,
   exchange.SetClusterId(cluster_id);
 }
 
-Task<Result<TransactionResult>> EtcdPositionSampler::Execute(Transaction transaction) {
+Task<Result<TransactionResult>> EtcdProgressSampler::Execute(Transaction transaction) {
   const bool is_change = std::ranges::any_of(transaction.puts, IsChange);
   transaction.reads.push_back({kWitnessesKey});
   if (is_change) {
@@ -52,7 +52,7 @@ Task<Result<TransactionResult>> EtcdPositionSampler::Execute(Transaction transac
     // After a restore, the revision may be lower than before.
     required_revision_ = sampled_revision_ = 0;
   }
-  // Each term gets a position, even if the database has no kLastWriterKey yet.
+  // Each term gets progress, even if the database has no kLastWriterKey yet.
   SF_CO_RETURN_IF_ERROR(co_await WaitForSample(std::max<Revision>(change.revision, 1)));
   if (guard_.NoteChange(change)) {
     exchange_.NoteWitnessRecord(std::move(witnesses.value), {generation, witnesses.revision});
@@ -61,22 +61,22 @@ Task<Result<TransactionResult>> EtcdPositionSampler::Execute(Transaction transac
   co_return result;
 }
 
-Task<Status> EtcdPositionSampler::WaitForSample(Revision revision) {
+Task<Status> EtcdProgressSampler::WaitForSample(Revision revision) {
   if (sampled_revision_ >= revision) co_return Status();
   const TimePoint deadline = deadline_ = loop_.Now() + kSampleTimeout;
   required_revision_ = std::max(required_revision_, revision);
-  if (worker_.size() == 0) worker_.Spawn(SamplePositions());
+  if (worker_.size() == 0) worker_.Spawn(SampleProgress());
   while (sampled_revision_ < revision) {
     if (loop_.Now() >= deadline) {
       co_return MakeError(kMetaUnavailableError,
-                          "etcd has not reported the log position of revision={}", revision);
+                          "etcd has not reported the progress of revision={}", revision);
     }
     co_await sampled_.WaitUntil(deadline);
   }
   co_return Status();
 }
 
-Task<> EtcdPositionSampler::SamplePositions() {
+Task<> EtcdProgressSampler::SampleProgress() {
   while (sampled_revision_ < required_revision_ && loop_.Now() < deadline_) {
     const std::uint64_t generation = generation_;
     const Revision expected_revision = required_revision_;

@@ -1,4 +1,4 @@
-#include "meta/restore/etcd_position_exchange.h"
+#include "meta/restore/etcd_progress_exchange.h"
 
 #include "base/scope_exit.h"
 
@@ -28,25 +28,25 @@ Status MakeMajorityError(WitnessSet members, Predicate is_available, std::string
 
 }  // namespace
 
-void EtcdPositionExchange::SetClusterId(std::uint64_t cluster_id) {
+void EtcdProgressExchange::SetClusterId(std::uint64_t cluster_id) {
   cluster_id_ = cluster_id;
-  if (position_.cluster_id != cluster_id) position_ = {};
+  if (progress_.cluster_id != cluster_id) progress_ = {};
 }
 
-void EtcdPositionExchange::Advance(const EtcdPosition& position) {
-  const bool is_foreign = cluster_id_ != 0 && position.cluster_id != cluster_id_;
-  if (!is_foreign && position_.Merge(position)) {
+void EtcdProgressExchange::Advance(const EtcdProgress& progress) {
+  const bool is_foreign = cluster_id_ != 0 && progress.cluster_id != cluster_id_;
+  if (!is_foreign && progress_.Merge(progress)) {
     // One server gets it at once, so that the cost of a change does not grow with the cluster.
     const auto reply = std::ranges::find_if(
         delayed_replies_, [](const DelayedReply& other) { return !other.requires_save.is_set(); });
     if (reply != delayed_replies_.end()) reply->requires_save.Set(false);
   }
-  database_.AnnouncePosition(position_);
+  database_.AnnounceProgress(progress_);
 }
 
-Task<Result<RaftPosition>> EtcdPositionExchange::GetDistinctEntry() {
+Task<Result<RaftEntryId>> EtcdProgressExchange::GetDistinctEntry() {
   SF_CO_ASSIGN_OR_RETURN(DatabaseStatus status, co_await database_.GetStatus());
-  if (status.entry.term == position_.entry.term) {
+  if (status.entry.term == progress_.entry.term) {
     // It also fails if another service is doing the same.
     std::ignore = co_await database_.TransferLeadership();
     SF_CO_ASSIGN_OR_RETURN(status, co_await database_.GetStatus());
@@ -54,14 +54,14 @@ Task<Result<RaftPosition>> EtcdPositionExchange::GetDistinctEntry() {
   co_return status.entry;
 }
 
-void EtcdPositionExchange::AnnounceRollback(const RaftPosition& entry) {
-  position_.rolled_back_entry = std::max(position_.rolled_back_entry, entry);
-  database_.AnnouncePosition(position_);
+void EtcdProgressExchange::AnnounceRollback(const RaftEntryId& entry) {
+  progress_.rolled_back_entry = std::max(progress_.rolled_back_entry, entry);
+  database_.AnnounceProgress(progress_);
 }
 
-Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
-    SessionPtr session, ExchangeEtcdPositionRequest request) {
-  Advance(request.position);
+Task<Result<ExchangeEtcdProgressReply>> EtcdProgressExchange::Exchange(
+    SessionPtr session, ExchangeEtcdProgressRequest request) {
+  Advance(request.progress);
   const TimePoint deadline = loop_.Now() + kMaxReplyDelay;
   Witness& witness = witnesses_[request.server];
   witness.session.reset();
@@ -74,13 +74,13 @@ Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
   request_arrived_.NotifyAll();
   // RunSaveRound may select this server even if the reply is not delayed.
   co_await YieldToLoop(loop_);
-  if (position_.IsAfter(request.position)) reply->requires_save.Set(false);
+  if (progress_.IsAfter(request.progress)) reply->requires_save.Set(false);
   const std::optional<bool> requires_save = co_await reply->requires_save.WaitUntil(deadline);
   if (request.saved_change) witness.reply_time = loop_.Now();
-  co_return ExchangeEtcdPositionReply{position_, requires_save.value_or(false)};
+  co_return ExchangeEtcdProgressReply{progress_, requires_save.value_or(false)};
 }
 
-void EtcdPositionExchange::NoteView(const ClusterView& view) {
+void EtcdProgressExchange::NoteView(const ClusterView& view) {
   if (std::exchange(view_revision_, view.revision) == view.revision) return;
   for (auto& [server, witness] : witnesses_) {
     if (view.FindServer(server) == nullptr) witness.live_incarnation = 0;
@@ -98,13 +98,13 @@ void EtcdPositionExchange::NoteView(const ClusterView& view) {
   }
 }
 
-void EtcdPositionExchange::NoteWitnessRecord(WitnessRecord record, const EtcdChange& version) {
+void EtcdProgressExchange::NoteWitnessRecord(WitnessRecord record, const EtcdChange& version) {
   if (version <= record_version_) return;
   record_ = std::move(record);
   record_version_ = version;
 }
 
-Status EtcdPositionExchange::CheckMajorityIsLive() const {
+Status EtcdProgressExchange::CheckMajorityIsLive() const {
   const auto is_live = [this](ServerId server) { return FindLiveWitness(server) != nullptr; };
   if (!expects_keepers_ || record_.members.empty() || HoldsForMajority(record_.members, is_live)) {
     return {};
@@ -112,8 +112,8 @@ Status EtcdPositionExchange::CheckMajorityIsLive() const {
   return MakeMajorityError(record_.members, is_live, "are not live");
 }
 
-Task<Status> EtcdPositionExchange::SaveLastChange() {
-  const EtcdChange change = position_.last_change;
+Task<Status> EtcdProgressExchange::SaveLastChange() {
+  const EtcdChange change = progress_.last_change;
   const TimePoint deadline = loop_.Now() + kMajorityTimeout;
   while (expects_keepers_) {
     co_await TrySave(change);
@@ -129,7 +129,7 @@ Task<Status> EtcdPositionExchange::SaveLastChange() {
   co_return Status();
 }
 
-Task<> EtcdPositionExchange::TrySave(EtcdChange change) {
+Task<> EtcdProgressExchange::TrySave(EtcdChange change) {
   while (expects_keepers_ && IsSavePending(change)) {
     if (worker_.size() == 0) worker_.Spawn(RunSaveRound());
     co_await round_ended_.Wait();
@@ -137,8 +137,8 @@ Task<> EtcdPositionExchange::TrySave(EtcdChange change) {
 }
 
 // The calls that still wait after a round start the next one.
-Task<> EtcdPositionExchange::RunSaveRound() {
-  const EtcdChange change = position_.last_change;
+Task<> EtcdProgressExchange::RunSaveRound() {
+  const EtcdChange change = progress_.last_change;
   std::size_t remaining_count = record_.members.size() / 2 + 1;
   TimePoint hedge_time = loop_.Now();
   do {
@@ -152,7 +152,7 @@ Task<> EtcdPositionExchange::RunSaveRound() {
   round_ended_.NotifyAll();
 }
 
-void EtcdPositionExchange::RequestSaves(const EtcdChange& change, std::size_t& remaining_count) {
+void EtcdProgressExchange::RequestSaves(const EtcdChange& change, std::size_t& remaining_count) {
   for (const DelayedReply& reply : delayed_replies_) {
     if (remaining_count == 0) return;
     const Witness& witness = witnesses_[reply.server];
@@ -166,23 +166,23 @@ void EtcdPositionExchange::RequestSaves(const EtcdChange& change, std::size_t& r
   }
 }
 
-const EtcdPositionExchange::Witness* EtcdPositionExchange::FindLiveWitness(ServerId server) const {
+const EtcdProgressExchange::Witness* EtcdProgressExchange::FindLiveWitness(ServerId server) const {
   const auto entry = witnesses_.find(server);
   return entry != witnesses_.end() && entry->second.live_incarnation != 0 ? &entry->second
                                                                           : nullptr;
 }
 
-bool EtcdPositionExchange::HasSaved(ServerId server, const EtcdChange& change) const {
+bool EtcdProgressExchange::HasSaved(ServerId server, const EtcdChange& change) const {
   const Witness* witness = FindLiveWitness(server);
   return witness != nullptr && witness->saved_change >= change;
 }
 
-bool EtcdPositionExchange::IsSavedByMajority(const EtcdChange& change) const {
+bool EtcdProgressExchange::IsSavedByMajority(const EtcdChange& change) const {
   return HoldsForMajority(record_.members,
                           [&](ServerId server) { return HasSaved(server, change); });
 }
 
-bool EtcdPositionExchange::IsSavePending(const EtcdChange& change) const {
+bool EtcdProgressExchange::IsSavePending(const EtcdChange& change) const {
   if (IsSavedByMajority(change)) return false;
   const auto has_saved = [&](ServerId server) { return HasSaved(server, change); };
   const Duration timeout =

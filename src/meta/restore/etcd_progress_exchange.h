@@ -11,30 +11,30 @@
 
 namespace stripeflow::meta {
 
-// Holds the latest EtcdPosition that this service or a storage server has seen, and passes it to
+// Holds the latest EtcdProgress that this service or a storage server has seen, and passes it to
 // the servers and to the etcd members that are starting. It needs no answer from etcd.
-class EtcdPositionExchange {
+class EtcdProgressExchange {
  public:
   // Without `expects_keepers`, no call waits for a server.
-  EtcdPositionExchange(EventLoop& loop, KeyValueDatabase& database, bool expects_keepers)
+  EtcdProgressExchange(EventLoop& loop, KeyValueDatabase& database, bool expects_keepers)
       : loop_(loop),
         database_(database),
         expects_keepers_(expects_keepers),
         request_arrived_(loop),
         round_ended_(loop) {}
 
-  // From then on it ignores the positions of other clusters.
+  // From then on it ignores the progress of other clusters.
   void SetClusterId(std::uint64_t cluster_id);
-  void Advance(const EtcdPosition& position);
+  void Advance(const EtcdProgress& progress);
   // Returns a committed entry of a rolled-back etcd. If its term is that of the current members'
   // last entry, it first starts another one, since the two logs would look alike.
-  Task<Result<RaftPosition>> GetDistinctEntry();
+  Task<Result<RaftEntryId>> GetDistinctEntry();
   // Announces that the log with `entry` is rolled back, until the next change.
-  void AnnounceRollback(const RaftPosition& entry);
-  Task<Result<ExchangeEtcdPositionReply>> Exchange(SessionPtr session,
-                                                   ExchangeEtcdPositionRequest request);
+  void AnnounceRollback(const RaftEntryId& entry);
+  Task<Result<ExchangeEtcdProgressReply>> Exchange(SessionPtr session,
+                                                   ExchangeEtcdProgressRequest request);
   // Before SetClusterId, these tell what the storage servers have reported.
-  bool KnowsCluster() const { return position_.cluster_id != 0; }
+  bool KnowsCluster() const { return progress_.cluster_id != 0; }
   std::size_t GetServerCount() const { return witnesses_.size(); }
 
   // Only the servers that have a live disk in `view` count as witnesses.
@@ -49,11 +49,11 @@ class EtcdPositionExchange {
   // with kMetaUnavailableError, and names the silent ones.
   Task<Status> SaveLastChange();
   // For replies that acknowledge no change. It also returns if the remaining witnesses are silent.
-  Task<> TrySaveLastChange() { return TrySave(position_.last_change); }
+  Task<> TrySaveLastChange() { return TrySave(progress_.last_change); }
 
  private:
   struct Witness {
-    std::weak_ptr<Session> session;  // Empty if the server cannot save a position.
+    std::weak_ptr<Session> session;  // Empty if the server cannot save progress.
     EtcdChange saved_change;
     Incarnation live_incarnation = 0;  // 0 unless its disk is live.
     TimePoint reply_time;              // Of the last reply, or the deadline of a delayed one.
@@ -76,7 +76,7 @@ class EtcdPositionExchange {
   KeyValueDatabase& database_;
   const bool expects_keepers_;
   std::uint64_t cluster_id_ = 0;
-  EtcdPosition position_;
+  EtcdProgress progress_;
   std::list<DelayedReply> delayed_replies_;  // Oldest first.
   std::map<ServerId, Witness> witnesses_;
   Revision view_revision_ = 0;
