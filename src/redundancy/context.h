@@ -7,6 +7,7 @@
 #include "redundancy/layout_cache.h"
 #include "redundancy/peers/peer_table.h"
 #include "redundancy/redundancy_manager.h"
+#include "redundancy/repair/repair_state.h"
 #include "redundancy/throttle.h"
 
 namespace stripeflow {
@@ -25,15 +26,7 @@ struct RedundancyContext {
   Throttle throttle;
   RecentRanges recent_ranges;
   RedundancyStatistics statistics;
-  // This disk is known to have lost acknowledged records, and their repair is unfinished.
-  bool has_lost_records = false;
-  std::vector<FileIdRange> recreated_ids;  // The same for these files only. See LostEvents.
-  bool is_repairing = options.repair_order.has_value();
-  // The shard had an acting owner, and the scan for what was written meanwhile is unfinished.
-  bool is_scanning_after_return = false;
-  // The disk has returned after a rebuild, and the scrub of the data that it has kept is
-  // unfinished.
-  bool has_unverified_data = false;
+  RepairState repair{options.repair_order.has_value()};
   std::uint64_t freed_group_count = 0;    // Those that passes have begun to free.
   std::uint64_t damage_record_count = 0;  // The committed records with a damage or loss mark.
   TimePoint next_warning_time;            // Limits the log messages of RetryUntilDone.
@@ -53,11 +46,12 @@ struct RedundancyContext {
   bool HasStaleDisk() const {
     return options.repair_order && options.repair_order->stale_incarnation != 0;
   }
-  // Nullopt unless `has_lost_records`, or the view has a deferred loss.
+  // Nullopt unless the disk has lost records, or the view has a deferred loss.
   std::optional<RecordLoss> GetRecordLoss() const {
-    if (!has_lost_records) {
+    if (!repair.has_lost_records()) {
       const ServerInfo* self = peers.view().FindServer(server_id());
       std::optional<RecordLoss> loss = self != nullptr ? self->deferred_loss : std::nullopt;
+      const std::vector<FileIdRange>& recreated_ids = repair.recreated_ids();
       if (recreated_ids.empty()) return loss;
       if (!loss) loss = RecordLoss{GetFirstVersion(), {}};
       loss->file_ids.insert(loss->file_ids.end(), recreated_ids.begin(), recreated_ids.end());
@@ -71,7 +65,7 @@ struct RedundancyContext {
 
   bool HasLostRecordsOf(FileId file) const {
     const std::optional<RecordLoss> loss = GetRecordLoss();
-    return has_lost_records || (loss && loss->AffectsFile(file));
+    return repair.has_lost_records() || (loss && loss->AffectsFile(file));
   }
 
   ShardState GetShardState() const {

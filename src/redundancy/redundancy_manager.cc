@@ -163,7 +163,7 @@ bool RedundancyManager::HasOnlyMarksPending() const {
 }
 
 bool RedundancyManager::IsScanningAfterReturn() const {
-  return components_->context.is_scanning_after_return;
+  return components_->context.repair.IsScanningAfterReturn();
 }
 
 Task<Status> RedundancyManager::WaitUntilCaughtUp(FileId file, TimePoint deadline) {
@@ -224,7 +224,7 @@ RedundancyStatistics RedundancyManager::GetStatistics() const {
   RedundancyStatistics statistics = components_->context.statistics;
   statistics.blocked_file = components_->recovery.GetBlockedFile();
   if (components_->segment_repair.is_running()) statistics.phase = RedundancyPhase::kRebuilding;
-  if (components_->context.is_repairing) {
+  if (components_->context.repair.IsRepairing()) {
     statistics.phase = components_->catch_up.IsCaughtUp() ? RedundancyPhase::kRebuilding
                                                           : RedundancyPhase::kCatchingUp;
   }

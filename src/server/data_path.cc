@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/membership/acting_store.h"
 #include "server/membership/position_publisher.h"
 
 #include "protocol/format_messages.h"
@@ -44,6 +43,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                    const RegisterReply& registration, std::shared_ptr<BufferPool> write_pool)
     : loop_(dependencies.meta.loop()),
       store_(dependencies.store),
+      set_data_path_(dependencies.set_data_path),
       membership_(dependencies.membership),
       publisher_(dependencies.publisher),
       events_(dependencies.events),
@@ -82,11 +82,11 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
   RegisterSharedHandlers(dependencies.service);
   tasks_.Spawn(LogVersionFloor(registration.view.settings.GetVersionLifetime() /
                                kFloorUpdateCountPerLifetime));
-  if (auto* store = dynamic_cast<ActingStore*>(&store_)) store->SetHost(this);
+  if (set_data_path_) set_data_path_(this);
 }
 
 DataPath::~DataPath() {
-  if (auto* store = dynamic_cast<ActingStore*>(&store_)) store->SetHost(nullptr);
+  if (set_data_path_) set_data_path_(nullptr);
 }
 
 Task<Status> DataPath::WaitUntilPublished(TimePoint deadline) {

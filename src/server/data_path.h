@@ -23,6 +23,8 @@ class DataPath final : private RedundancyHost {
     HealthMonitor& health;
     PositionPublisher& publisher;
     PeerPositionTable& peer_positions;
+    // StorageServer::Host::set_data_path of an acting owner, and otherwise empty.
+    std::function<void(RedundancyHost*)> set_data_path;
   };
 
   // Registers the handlers of every data message and starts the background work.
@@ -64,6 +66,7 @@ class DataPath final : private RedundancyHost {
 
   EventLoop& loop_;
   Store& store_;
+  std::function<void(RedundancyHost*)> set_data_path_;
   Membership& membership_;
   PositionPublisher& publisher_;
   FileEventApplier& events_;

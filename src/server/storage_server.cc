@@ -300,7 +300,8 @@ class StorageServer::Implementation {
       co_await snapshots_->WaitUntilSaved(membership_->view().revision);
     }
     data_path_.emplace(DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_,
-                                              *events_, *health_, *publisher_, peer_positions_},
+                                              *events_, *health_, *publisher_, peer_positions_,
+                                              host_ ? host_->set_data_path : nullptr},
                        options_, registration, std::move(pool));
     service_->SetIdentity({options_.server_id, incarnation_});
     health_->StartServing();

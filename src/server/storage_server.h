@@ -16,6 +16,8 @@
 
 namespace stripeflow {
 
+class RedundancyHost;
+
 // One storage server: membership, the flow protocol and redundancy over one store. It runs on one
 // event loop and uses no other source of time, randomness or I/O than its arguments.
 //
@@ -30,6 +32,8 @@ class StorageServer {
     std::function<void(const ClusterView&)> on_view;
     // Whether the shard needs a live server that this host cannot reach.
     std::function<bool()> is_partitioned;
+    // Gets the data path once it exists, and nullptr when it is destroyed.
+    std::function<void(RedundancyHost*)> set_data_path;
   };
 
   // `store` is open but not started. `host` is set if `options.IsActing()`.

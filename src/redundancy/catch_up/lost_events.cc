@@ -137,7 +137,7 @@ Task<Status> LostEvents::ResolveOwnFile(FileId id, const DroppedFile& file, cons
     if (std::ranges::any_of(layout.servers, is_acting)) co_return Status();
     state.Merge({.damage_marks = {{self, context_.GetFirstVersion()}}});
   } else {
-    context_.recreated_ids.push_back({id, id + 1});
+    context_.repair.NoteRecreatedFile(id);
   }
   const Record record = RecreateFile{id, std::move(state)};
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));

@@ -223,7 +223,7 @@ ScanService::ScanService(RedundancyContext& context)
 
 Version ScanService::GetForeignVersionLimit(const Dependency& requester) {
   if (!context_.IsActing())
-    return context_.is_scanning_after_return ? context_.GetFirstVersion() : 0;
+    return context_.repair.IsScanningAfterReturn() ? context_.GetFirstVersion() : 0;
   const auto initial = initial_incarnations_.find(requester.server);
   const bool has_started_later =
       initial != initial_incarnations_.end() && initial->second >= requester.incarnation;

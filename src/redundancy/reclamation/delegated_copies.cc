@@ -46,7 +46,7 @@ Task<Result<bool>> DelegatedCopies::ReleaseCopies(FileId file, Function<bool()> 
 }
 
 Task<Result<KeyList>> DelegatedCopies::HandleRelease(ReleaseRequest request) {
-  if (context_.IsActing() || context_.has_unverified_data) co_return KeyList();
+  if (context_.IsActing() || context_.repair.has_unverified_data()) co_return KeyList();
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilCaughtUp(request.file));
   // After the wait, no location record below the floor or of an earlier incarnation can appear.
   const Version version_floor =

@@ -56,7 +56,8 @@ ObsoleteExchange::ObsoleteExchange(RedundancyContext& context, const RegroupedFr
 void ObsoleteExchange::NoteFragment(const FileFragmentKey& fragment) {
   const TimePoint now = context_.loop.Now();
   if (context_.settings.redundancy != Redundancy::kParity || context_.IsActing() ||
-      context_.is_repairing || written_.size() + dead_fragments_.size() >= kMaxFragmentCount) {
+      context_.repair.IsRepairing() ||
+      written_.size() + dead_fragments_.size() >= kMaxFragmentCount) {
     return on_fallback_(fragment, now);
   }
   written_.push_back(fragment);

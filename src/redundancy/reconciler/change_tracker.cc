@@ -168,7 +168,7 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
     // An unfinished rebuild repairs the missing fragments itself, and the reconciler frees dead
     // ones.
     if (entry.state == FragmentState::kMissing &&
-        (context_.has_lost_records || window[index].live_extents.empty())) {
+        (context_.repair.has_lost_records() || window[index].live_extents.empty())) {
       co_return Status();
     }
     if (context_.throttle.IsForegroundActive()) {

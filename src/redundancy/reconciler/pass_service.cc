@@ -190,7 +190,7 @@ Window PassService::MakeWindow(const PassToken& token, LocalWindow local, Versio
           .fragments = std::move(local.fragments),
           .incarnation = context_.options.incarnation,
           .version_floor = version_floor,
-          .is_repairing = context_.is_repairing || context_.HasAbsentDisk() ||
+          .is_repairing = context_.repair.IsRepairing() || context_.HasAbsentDisk() ||
                           context_.HasLostRecordsOf(token.file),
           .spare_bytes = GetSpareBytes(context_.store),
           .is_full = space.available_bytes < kMinFreeFraction * space.capacity_bytes,

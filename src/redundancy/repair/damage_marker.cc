@@ -23,14 +23,14 @@ std::vector<ServerId> ListServers(const LossMap& losses) {
 bool MayExceedParity(const RedundancyContext& context, std::vector<ServerId> lossy_servers) {
   const bool has_loss = context.GetRecordLoss().has_value();
   if (context.settings.redundancy == Redundancy::kNone) return has_loss;
-  if (!has_loss && !context.is_scanning_after_return) return false;
+  if (!has_loss && !context.repair.IsScanningAfterReturn()) return false;
   if (has_loss) lossy_servers.push_back(context.server_id());
   return !IsLossCoveredInAllFiles(context.peers.view(), lossy_servers);
 }
 
 // True while only the peers describe what was written or rebuilt under an acting owner.
 bool IsReturningFromFailover(const RedundancyContext& context) {
-  return context.is_scanning_after_return && context.GetShardState().has_returned;
+  return context.repair.IsScanningAfterReturn() && context.GetShardState().has_returned;
 }
 
 }  // namespace

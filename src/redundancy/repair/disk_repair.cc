@@ -25,8 +25,8 @@ DiskRepair::DiskRepair(RedundancyContext& context, CatchUp& catch_up, FragmentRe
       scrubber_(scrubber),
       start_time_(context.loop.Now()),
       repair_queue_(context, recovery) {
-  context.has_unverified_data = needs_scrub_ && context.is_scanning_after_return;
-  if (context.is_repairing) tasks_.Spawn(Run());
+  if (needs_scrub_ && context.repair.IsScanningAfterReturn()) context.repair.NoteUnverifiedData();
+  if (context.repair.IsRepairing()) tasks_.Spawn(Run());
 }
 
 Task<> DiskRepair::Run() {
@@ -37,7 +37,7 @@ Task<> DiskRepair::Run() {
                statistics.remaining_bytes);
   recent_files_ = catch_up_.TakeRecentFiles();
   statistics.remaining_file_count = recent_files_.size();
-  if (context_.has_lost_records) {
+  if (context_.repair.has_lost_records()) {
     statistics.remaining_file_count =
         co_await ForEachAffectedFile(&DiskRepair::QueueFile, kQueueFileCount);
     co_await repair_queue_.Drain();
@@ -45,9 +45,9 @@ Task<> DiskRepair::Run() {
                  statistics.rebuilt_bytes);
   }
   // Delegates keep their copies until then, and the passes may need that space.
-  const bool scrubs_first = context_.has_unverified_data;
+  const bool scrubs_first = context_.repair.has_unverified_data();
   if (scrubs_first) co_await ForEachAffectedFile(&DiskRepair::ScrubFile, kScrubFileCount);
-  context_.has_unverified_data = false;
+  context_.repair.FinishScrub();
   statistics.remaining_bytes = 0;
   std::uint64_t file_count = co_await SkipProtectedFiles();
   file_count += co_await ForEachAffectedFile(&DiskRepair::ProtectFile, kProtectFileCount);
@@ -60,9 +60,7 @@ Task<> DiskRepair::Run() {
                file_count);
   statistics.remaining_file_count = 0;
   recent_files_.clear();
-  context_.has_lost_records = false;
-  context_.recreated_ids.clear();
-  context_.is_repairing = false;
+  context_.repair.FinishRepair();
 }
 
 // A stale disk that has got no record since would still end before the published position, and
@@ -125,7 +123,7 @@ Task<> DiskRepair::ProtectFile(AffectedFile file) {
   // A placeholder turns the bytes of a failed write into EIO if their home loses its disk, so a
   // transient read error must not cause one.
   progress.records_losses = min_pass_time_ >= retry_deadline_;
-  progress.widens_groups = context_.HasStaleDisk() && !context_.has_lost_records;
+  progress.widens_groups = context_.HasStaleDisk() && !context_.repair.has_lost_records();
   for (const Extent& range : file.ranges) {
     progress.range = {{range.offset}, {range.end()}};
     const auto protect = [&] { return ProtectRange(file, progress); };

@@ -62,7 +62,7 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
                                                            FetchFragmentRequest request) {
   const IoPriority priority = GetPriority(request.is_background);
   if (!request.is_background) context_.throttle.NoteForegroundRequest();
-  const bool was_scanning = context_.is_scanning_after_return;
+  const bool was_scanning = context_.repair.IsScanningAfterReturn();
   ReplyBudget& budget = request.allows_recovery ? recovery_budget_ : read_budget_;
   SF_CO_ASSIGN_OR_RETURN(auto permit, co_await budget.Acquire(call.session, priority));
   Task<Result<SharedBytes>> read =
@@ -72,7 +72,7 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
   Result<SharedBytes> data = co_await read;
   const bool is_absent = data.status().code() == ENOENT;
   const bool may_have_copy =
-      is_absent || (data.status().code() == EIO && context_.has_unverified_data);
+      is_absent || (data.status().code() == EIO && context_.repair.has_unverified_data());
   if (may_have_copy && request.key.home == context_.server_id()) {
     if (was_scanning && is_absent) {
       co_return MakeError(kRetryError, "server={} is catching up", context_.server_id());

@@ -28,7 +28,7 @@ Task<> Regrouper::Run() {
     // After a failure, the next round tries again.
     if (NeedsDomainChange(view(), self->id) && CanChangeDomains(view())) {
       std::ignore = co_await UpdateDomain(0);
-    } else if (!is_reported && view().CountDomains() > 1 && !context_.is_repairing) {
+    } else if (!is_reported && view().CountDomains() > 1 && !context_.repair.IsRepairing()) {
       if (regrouped_revision != revision) co_await RegroupFiles(revision);
       if (IsOutdated(revision)) continue;
       regrouped_revision = revision;

@@ -35,7 +35,7 @@ Task<> FailedWriteProtector::ProtectPeriodically() {
     co_await ProtectAdmittedFragments(context_.loop.Now() - timeout);
     const auto versions = unconfirmed_.unlisted_versions();
     // A repair still adds fragments, and its own passes leave little to protect.
-    if (!versions || context_.is_repairing) continue;
+    if (!versions || context_.repair.IsRepairing()) continue;
     const Status status = co_await ProtectRecentFiles(*versions);
     if (status.ok()) unconfirmed_.ConfirmUnlistedVersions(*versions);
   }

@@ -26,7 +26,7 @@ UnconfirmedFragments::UnconfirmedFragments(RedundancyContext& context)
   const Version floor = context.store.GetVariable(Variable::kVersionFloor);
   Version start = initial_bound_ == 0 ? floor : initial_bound_;
   // The scan also adds the delegates' copies of writes that failed before their location record.
-  if (context.is_scanning_after_return) start = std::min(start, floor);
+  if (context.repair.IsScanningAfterReturn()) start = std::min(start, floor);
   if (context.options.incarnation > 1)
     unlisted_versions_ = {start, context.GetFirstVersion(), context.loop.Now()};
   tasks_.Spawn(LogBoundPeriodically());

@@ -41,7 +41,8 @@ struct ActingOwners::Owner {
         server(loop, network, store, options,
                StorageServer::Host{&service,
                                    [this](const ClusterView& view) { store.UpdateView(view); },
-                                   [this] { return store.IsPartitioned(); }}) {}
+                                   [this] { return store.IsPartitioned(); },
+                                   [this](RedundancyHost* host) { store.SetHost(host); }}) {}
 
   ActingStore store;
   StorageServer server;
