@@ -70,14 +70,14 @@ class EtcdMemberTest : public EtcdFixture {
     cluster_.Kill(Etcd(0));
     EXPECT_TRUE(IsOk(cluster_.Run({"rm", "-r", "sf:/new"})));
   }
-  void WaitUntilServersStorePosition() {
+  void WaitUntilServersStoreProgress() {
     const Revision revision = GetValue(GetStatus(0)).revision;
     ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/later"})));
     ASSERT_TRUE(WaitUntil([&] {
       std::ifstream file(cluster_.GetDataDirectory(Server(0)) + "/etcd_position");
-      EtcdProgress position;
-      file >> position.cluster_id >> position.generation >> position.revision;
-      return position.revision > revision;
+      EtcdProgress progress;
+      file >> progress.cluster_id >> progress.generation >> progress.revision;
+      return progress.revision > revision;
     }));
   }
   // Leaves etcd stopped, and restarts the other processes, so that only their disks know anything.
@@ -241,7 +241,7 @@ TEST_F(EtcdMemberTest, ASnapshotWaitsAfterAPowerLoss) {
   CopyDirectory(Etcd(1));
   cluster_.Kill(Etcd(2));
   ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
-  WaitUntilServersStorePosition();
+  WaitUntilServersStoreProgress();
   CutPower();
   PutSnapshotBack(Etcd(1));
   ExpectMembers1And2ToWait();
@@ -338,7 +338,7 @@ TEST_F(EtcdMemberTest, AMemberFarBehindCatchesUpFromTheOnlyOtherMember) {
 TEST_F(EtcdMemberTest, TwoMembersServeAfterAPowerLossThatDestroysTheThird) {
   cluster_.Kill(Etcd(2));
   ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
-  WaitUntilServersStorePosition();
+  WaitUntilServersStoreProgress();
   CutPower();
   cluster_.Start(Etcd(1));
   cluster_.Start(Etcd(2));

@@ -277,29 +277,29 @@ TEST_F(RollbackTest, AChangeOfModeSupersedesThoseThatTheBackupLacks) {
   EXPECT_GT(set_mode(0700), restored_version);
 }
 
-// Otherwise a snapshot and a lagging member would both reach the announced position, and vote.
-TEST_F(RollbackTest, NeitherAChangeNorItsRetrySucceedsBeforeItsLogPositionIsKnown) {
+// Otherwise a snapshot and a lagging member would both reach the announced progress, and vote.
+TEST_F(RollbackTest, NeitherAChangeNorItsRetrySucceedsBeforeItsProgressIsKnown) {
   const auto client = StartClient("creator", 0);
   const CreateRequest request{.path = {.path = "/new"}};
-  // The service needs a block of ids and the position of earlier changes, or the create would not
+  // The service needs a block of ids and the progress of earlier changes, or the create would not
   // even commit.
   ASSERT_TRUE(
       RunTask(client->meta.Call(CreateRequest{.path = {.path = "/earlier"}}, GetDeadline())).ok());
   faults_.is_status_unavailable = true;
   const Status status = RunTask(client->meta.Call(request, GetDeadline())).status();
   EXPECT_EQ(status.code(), ETIMEDOUT);
-  EXPECT_THAT(status.message(), HasSubstr("has not reported the log position"));
+  EXPECT_THAT(status.message(), HasSubstr("has not reported the progress"));
 
   faults_.is_status_unavailable = false;
   const Revision revision = database_.GetStatus().revision;
   ASSERT_TRUE(RunTask(client->meta.Remove({{.path = "/new"}}, GetDeadline())).ok());
-  const auto position = RunTask(client->meta.Call(ExchangeEtcdProgressRequest(), GetDeadline()));
-  ASSERT_TRUE(position.ok());
-  EXPECT_GT(position->position.revision, revision);
+  const auto progress = RunTask(client->meta.Call(ExchangeEtcdProgressRequest(), GetDeadline()));
+  ASSERT_TRUE(progress.ok());
+  EXPECT_GT(progress->progress.revision, revision);
 }
 
-// A snapshot and a lagging member may elect a leader whose log ends at the announced position.
-TEST_F(RollbackTest, TheLossOfEntriesPastTheAnnouncedPositionIsNoRollback) {
+// A snapshot and a lagging member may elect a leader whose log ends at the announced progress.
+TEST_F(RollbackTest, TheLossOfEntriesPastTheAnnouncedProgressIsNoRollback) {
   simulator_.RunFor(5s);
   backup_ = database_;
   faults_.is_status_unavailable = true;
@@ -311,8 +311,8 @@ TEST_F(RollbackTest, TheLossOfEntriesPastTheAnnouncedPositionIsNoRollback) {
   EXPECT_EQ(LookUp("/previous").status().message(), "");
 }
 
-// The position is sampled for the create, but not for the heartbeats that follow it.
-TEST_F(RollbackTest, NoServerWitnessesAHeartbeatPastTheAnnouncedPosition) {
+// The progress is sampled for the create, but not for the heartbeats that follow it.
+TEST_F(RollbackTest, NoServerWitnessesAHeartbeatPastTheAnnouncedProgress) {
   ASSERT_TRUE(Create("/new").ok());
   for (std::size_t index = 0; index < kServiceCount; ++index) {
     const auto client = StartClient("reader", index);

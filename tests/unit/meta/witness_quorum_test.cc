@@ -15,7 +15,7 @@ class WitnessQuorumTest : public MetaFixture {
     }
   }
 
-  // Starts one server for each entry, which is the time that its disk needs for a position.
+  // Starts one server for each entry, which is the time that its disk needs to save the progress.
   void StartWitnesses(const std::vector<Duration>& save_times) {
     StartServers(save_times.size());
     ConnectWitnesses(save_times);
@@ -26,23 +26,23 @@ class WitnessQuorumTest : public MetaFixture {
     saved_changes_.resize(save_times.size());
     for (ServerId server = 0; server < save_times.size(); ++server) {
       witnesses_.push_back(StartClient(fmt::format("witness{}", server), 0));
-      tasks_.Spawn(ExchangePositions(server, save_times[server]));
+      tasks_.Spawn(ExchangeProgress(server, save_times[server]));
     }
   }
 
-  Task<> ExchangePositions(ServerId server, Duration save_time) {
+  Task<> ExchangeProgress(ServerId server, Duration save_time) {
     MetaClient& meta = witnesses_[server]->meta;
-    for (EtcdProgress position;;) {
-      const ExchangeEtcdProgressRequest request{position, server, saved_changes_[server]};
+    for (EtcdProgress progress;;) {
+      const ExchangeEtcdProgressRequest request{progress, server, saved_changes_[server]};
       const auto reply = co_await meta.Call(request, GetDeadline());
       if (!reply.ok()) continue;
-      position = reply->position;
+      progress = reply->progress;
       if (!reply->requires_save) continue;
       saved_database_ = database_;
       ++save_count_;
       co_await SleepFor(meta.loop(), save_time);
       if (saves_without_heartbeats_ || heartbeats_.contains(server))
-        saved_changes_[server] = position.last_change;
+        saved_changes_[server] = progress.last_change;
     }
   }
 
@@ -73,7 +73,7 @@ class WitnessQuorumTest : public MetaFixture {
   const std::unique_ptr<ClientProcess> creator_ = StartClient("creator", 0);
   std::vector<std::unique_ptr<ClientProcess>> witnesses_;
   std::vector<EtcdChange> saved_changes_;
-  MemoryDatabase saved_database_;  // Includes every position that a server has saved.
+  MemoryDatabase saved_database_;  // Includes all the progress that a server has saved.
   std::size_t save_count_ = 0;
   bool saves_without_heartbeats_ = false;
   TaskScope tasks_;
@@ -156,8 +156,8 @@ TEST_F(WitnessQuorumTest, ConcurrentChangesShareTheirFlushes) {
 }
 
 // A known issue. After a power loss of all hosts, etcd's members need to reach only the saved
-// position, but a server has stored the revision of a later heartbeat.
-TEST_F(WitnessQuorumTest, TheLossOfEntriesPastTheSavedPositionIsNoRollback) {
+// progress, but a server has stored the revision of a later heartbeat.
+TEST_F(WitnessQuorumTest, TheLossOfEntriesPastTheSavedProgressIsNoRollback) {
   StartWitnesses({10ms, 10ms, 10ms});
   saves_without_heartbeats_ = true;
   auto heartbeats = std::exchange(heartbeats_, {});
