@@ -269,7 +269,7 @@ mount's is 80% on B1 with a file for each process. Both meet them on that worklo
 
 B4's single process, with 4 GiB:
 
-| Calls | C API | Mount | Mount, [16 MiB requests](../docs/mount.md#stripeflow-mount) | Preload | Percent | Result |
+| Calls | C API | Mount | Mount, [16 MiB requests](../docs/mount.md#large-calls) | Preload | Percent | Result |
 |---|---|---|---|---|---|---|
 | 16 MiB | 2,143 / 3,889 | 311 / 804 | 881 / 1,679 | 1,986 / 3,795 | 93 / 98 | write missed |
 | 256 MiB | 3,153 / 4,923 | not run | not run | 3,055 / 5,273 | 97 / 107 | met |

@@ -1,7 +1,7 @@
-// A restore of etcd (docs/restore.md), for one byte of one shard. The shard's disk restarts, fails
-// over, is rebuilt and returns, before and after a backup and its restore. A peer saves the
-// membership with a lag of at most MAX_LAG incarnations, and sees each recall of a rebuilt shard.
-// The disk's own copy is reported only if its server starts in time.
+// A restore of etcd (docs/internals/restore.md), for one byte of one shard. The shard's disk
+// restarts, fails over, is rebuilt and returns, before and after a backup and its restore. A peer
+// saves the membership with a lag of at most MAX_LAG incarnations, and sees each recall of a
+// rebuilt shard. The disk's own copy is reported only if its server starts in time.
 //
 // Properties: no incarnation is issued twice. A read returns the last write. A shard counts as
 // rebuilt only if no write needs its disk.

@@ -1,6 +1,6 @@
-// The disks that outlast etcd, for one acknowledged write to shard 0 (docs/restore.md). Each disk is
-// a domain. The write has parity, has none, or happens during a failover. Then etcd is lost, and
-// each disk is intact, absent, rolled back to before the write, or empty.
+// The disks that outlast etcd, for one acknowledged write to shard 0 (docs/internals/restore.md).
+// Each disk is a domain. The write has parity, has none, or happens during a failover. Then etcd is
+// lost, and each disk is intact, absent, rolled back to before the write, or empty.
 //
 // Property: shard 0 never answers with the older byte. It may wait, or fail with EIO. The exception
 // is that of the page's limits: a rollback and a further loss leave no record of the write.

@@ -4,7 +4,7 @@
 
 **Cause.** `cp` checked that the source was unchanged, and renamed the copy over it some round trips later. It ignored locks.
 
-**Fix.** Such a file is sealed and replaced as in a [drain](../../docs/drain.md#copying-a-file), so a concurrent write fails instead.
+**Fix.** Such a file is sealed and replaced as in a [drain](../../docs/internals/drain.md#copying-a-file), so a concurrent write fails instead.
 `--salvage` and mounts' paths [followed later](copy-onto-itself-through-mount.md).
 
 An independent model-run test of that fix found two refusals. A tree with two names of one file failed at the second, whose file was already replaced; each file

@@ -5,6 +5,6 @@ files gave `EIO`. So did a backup from during a repair, with one other disk lost
 
 **Cause.** The backup's disk ids and pending repairs were outdated, so two disks counted as lost at once.
 
-**Fix.** Both come from the servers' snapshots ([restore](../../docs/restore.md)).
+**Fix.** Both come from the servers' snapshots ([restore](../../docs/internals/restore.md)).
 
 **Test.** `RestoreTest.DisksThatWereReplacedSinceTheBackupAreNoLoss`, `UpgradeTest.TheEtcdDataFromBeforeTheUpgradeCanBeRestored`.

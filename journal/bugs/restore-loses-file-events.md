@@ -5,7 +5,7 @@ or returned the truncated bytes. A truncate in progress was enough, also without
 
 **Cause.** The event was only in the lost etcd, and peers send truncates only to a stale disk.
 
-**Fix.** After a [restore](../../docs/restore.md), every disk scans like a stale one. It also sends each peer the truncates that
+**Fix.** After a [restore](../../docs/internals/restore.md), every disk scans like a stale one. It also sends each peer the truncates that
 only it has, and deletes the files whose tombstones the peer has dropped.
 
 **Test.** `RestoreTest.AnAbsentServerLearnsOfATruncate`, `RestoreTest.ATruncateThatOnlyALateServerHasAppliedReachesTheOthers`,

@@ -5,7 +5,7 @@ the restore. An acknowledged overwrite then left 8 of 32 stripe units with the o
 
 **Cause.** The acting owner took the backup's incarnation plus 1, so its versions lost against older fragments.
 
-**Fix.** Each server saves a snapshot of the membership, and a [restore](../../docs/restore.md) replaces the backup's with the
+**Fix.** Each server saves a snapshot of the membership, and a [restore](../../docs/internals/restore.md) replaces the backup's with the
 latest one, 1,024 incarnations higher. Assuming the worst about every server, without snapshots, was rejected: two servers that
 were rebuilt or drained would block the cluster for good.
 

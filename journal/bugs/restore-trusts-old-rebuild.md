@@ -5,7 +5,7 @@ the restore. `is_protected` was true, and one lost disk then gave zeros.
 
 **Cause.** The backup's shard record said that the disk was not needed, so no rebuild ran.
 
-**Fix.** The shard's state comes from the servers' snapshots ([restore](../../docs/restore.md)). A returning disk saves its own
+**Fix.** The shard's state comes from the servers' snapshots ([restore](../../docs/internals/restore.md)). A returning disk saves its own
 before it serves, and a recalled shard stays rebuilt only if its disk has reported.
 
 **Test.** `RestoreTest.AServerThatHasReturnedIsRebuiltAgain`, `RestoreTest.ServersThatWereRebuiltSinceTheBackupAreNotNeeded`.

@@ -6,7 +6,7 @@
 #include "cluster/cluster_monitor.h"
 
 // Evens out the servers' fullness, and widens the files that have too few failure domains. It keeps
-// no state of its own, so a repetition resumes it. See docs/rebalance.md.
+// no state of its own, so a repetition resumes it. See docs/internals/rebalance.md.
 namespace stripeflow {
 
 struct RebalanceOptions {

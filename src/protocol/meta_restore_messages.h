@@ -4,7 +4,7 @@
 
 #include "protocol/meta_membership_messages.h"
 
-// The calls that follow an AcceptRestoreRequest. docs/restore.md describes them.
+// The calls that follow an AcceptRestoreRequest. docs/internals/restore.md describes them.
 namespace stripeflow {
 
 // What etcd holds about the storage servers. Only the metadata service decodes it.

@@ -3,7 +3,8 @@
 #include "protocol/fragment.h"
 #include "protocol/meta_namespace_messages.h"
 
-// The calls with which a drain replaces a file by its copy. docs/drain.md has their order.
+// The calls with which a drain replaces a file by its copy. docs/internals/drain.md has their
+// order.
 namespace stripeflow {
 
 // Merges `update` into the state of `file` on a storage server, and returns the result. Once all

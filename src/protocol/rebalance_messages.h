@@ -4,7 +4,7 @@
 #include "protocol/process_identity.h"
 
 // The calls with which a rebalance moves only files that no mount has open, and with which a client
-// of the library follows a moved file. docs/rebalance.md has their order.
+// of the library follows a moved file. docs/internals/rebalance.md has their order.
 namespace stripeflow {
 
 inline constexpr std::size_t kMaxClaimedFileCount = 1024;

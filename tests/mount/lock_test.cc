@@ -94,7 +94,7 @@ TEST_F(LockTest, ClosingADescriptorFromBeforeTheLockReleasesOnlyTheProcessLocksS
   EXPECT_EQ(SetRangeLock(second, F_WRLCK, 2, 1), EAGAIN);
 }
 
-// A known bug before Linux 6.18: see "Locks" in docs/mount.md.
+// A known bug before Linux 6.18: see "Locks" in docs/mount-limits.md.
 TEST_F(LockTest, ClosingADuplicateFromAfterTheLockReleasesIt) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   const FileDescriptor second = OpenFile(GetSecondPath("file"));

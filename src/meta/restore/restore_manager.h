@@ -10,7 +10,7 @@
 namespace stripeflow::meta {
 
 // Replaces the membership in a restored etcd with the latest that the storage servers have saved,
-// and orders a repair of every disk. See docs/restore.md and specs/restore.pml.
+// and orders a repair of every disk. See docs/internals/restore.md and specs/restore.pml.
 class RestoreManager {
  public:
   RestoreManager(OperationRunner& runner, ViewCache& views, RollbackGuard& guard)

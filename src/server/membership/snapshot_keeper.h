@@ -7,7 +7,7 @@
 namespace stripeflow {
 
 // Saves the membership periodically and after each change, and reports it to a restored etcd
-// (docs/restore.md).
+// (docs/internals/restore.md).
 class SnapshotKeeper {
  public:
   // `options.snapshot_file` must be set.
