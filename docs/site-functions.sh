@@ -35,6 +35,22 @@ run_etcdctl() {
     --cert /etc/stripeflow/tls/etcd.crt --key /etc/stripeflow/tls/etcd.key "${@:2}"
 }
 
+# usage: remove_etcd_member|add_etcd_member HOST ID
+# HOST runs another member. A change that times out may have been applied, so both check first, and
+# can be repeated.
+remove_etcd_member() {
+  local members member_id
+  members=$(run_etcdctl "$1" member list) || return
+  member_id=$(awk -F ', ' -v name="etcd-$2" '$3 == name { print $1 }' <<< "$members")
+  [[ -z $member_id ]] || run_etcdctl "$1" member remove "$member_id"
+}
+
+add_etcd_member() {
+  local url=https://${meta_hosts[$2]}:7302
+  [[ $(run_etcdctl "$1" member list) == *"$url"* ]] ||
+    run_etcdctl "$1" member add "etcd-$2" --peer-urls "$url"
+}
+
 # usage: wait_until COMMAND...
 # Repeats COMMAND until it succeeds. Fails after $wait_timeout seconds, by default 600.
 wait_until() {
