@@ -47,3 +47,28 @@ The ranges of the write rate do not overlap. Those of the read rate do.
 | CPU seconds of the whole run | 150; 156; 166 | 167; 163; 184 | 1.07 |
 
 The ranges of the read rate overlap, so it shows no gain.
+
+## Other costs
+
+These compare 0.4.0 with 0.3.0. Most figures are from few runs on one busy host, and the [entries of the bugs](README.md#bugs) have their methods.
+
+| What | Cost |
+|---|---|
+| Each write | It waits for one write to etcd, and with parity for one more round trip and flush. A lone 4 KiB write took 6 to 8 ms instead of 0.9 for the first alone. |
+| A metadata outage | With fewer than three live domains, writes wait. With three to five, they wait if a peer has just stopped too. |
+| Space | Clients get 58% of 4 domains instead of 65%, 75% of 8 instead of 83%, and 85% of 16 instead of 90%. |
+| Write-behind | A write takes a round trip (150 to 210 µs instead of 100 to 120), and waits for a paused server. |
+| Mappings | `syncfs`, `sync_file_range`, `POSIX_FADV_DONTNEED` and the `close` of a read-only descriptor no longer write stores back. The mount counts as one level of file system stacking. |
+| Locks | Without a lock of its own on the file, a process takes up to 2 s to learn of another mount's shared `fcntl` lock, and 12 s if that mount is dead or paused. |
+| Several mounts on one host | While one mount of a host has mapped pages of a file that is open for writing, a small read on its other mounts takes 0.7 ms instead of 13 µs. |
+| A mount without `CAP_SYS_ADMIN`, from Linux 6.9 on | Each host's writes to one file run one at a time, except `pwrite` under `run`. |
+| A checkpoint through the library | 9% of the write rate and 7% more CPU time, with storage in memory. |
+| Asynchronous I/O | The libaio and io_uring calls of one thread run one at a time: 8 to 15 times slower at depth 32. So do the POSIX aio calls of one descriptor, now also under `run`. Where the mount checks io_uring's offsets, a 4 KiB read took 2 to 7 ms instead of 0.3 to 0.6. |
+| Under `run` | `dd` takes twice as long, gfortran 1.4 times, and independent strided MPI-IO 3.5 times. Collective MPI-IO is about equal. Each host creates the files of one directory one at a time. |
+| A `pread` or `pwrite` of over 128 MiB under `run` | In the main thread of a threaded program that handles SIGTERM, it goes through the kernel: a 256 MiB write took 4.2 s instead of 0.86. |
+| The store | A hash for each record takes 10% of the write rate, and 8 to 11% more CPU time. Without parity, each commit has a second flush. An idle server allocates 40 MiB. A fragment takes 13 more bytes. |
+| Metadata changes | Each batch waits for a flush on up to four servers. Creates take 1.4 to 1.8 times as long. A waiting client probes its service five times a second. |
+| Appends, and writes to pages that another host caches | Two more round trips, and one more. |
+| A server's start | Writes resume 0.75 s later. It is `rebuilding` until it has read one block of each segment. After a restart of the metadata services, a stale disk waits until most servers run. After a failover, read-ahead is off until it has caught up. |
+| A drain, a return after a rebuild, a restore | Each includes a scrub. A repaired server is `healthy` only once its peers have saved the end of its repair. |
+| An open directory | The mount keeps the entries that were read. |
