@@ -1,8 +1,12 @@
 #pragma once
 
+#include <optional>
+#include <set>
+
 #include "base/event_loop.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "protocol/layout.h"
 #include "protocol/version.h"
 
 namespace stripeflow {
@@ -24,6 +28,9 @@ class RedundancyHost {
   // Records that the bytes of `file` change now without a client's request, and revokes its read
   // leases. Returns when they have expired.
   virtual TimePoint AnnounceChange(FileId file) = 0;
+  // The delegates of this home's fragments in `file` whose writes may have stored no group yet.
+  // Nullopt if they are unknown.
+  virtual std::optional<std::set<ServerId>> ListUnconfirmedDelegates(FileId file) const = 0;
   // Applies every deletion and truncate that was committed before the call.
   virtual Task<Status> SyncFileEvents() = 0;
   // The same, unless the events up to `revision` are applied already.

@@ -123,15 +123,15 @@ Status RedundancyManager::CheckDomains(Revision domain_revision) const {
   return MakeError(kFencedError, "domain_revision={} is older than {}", domain_revision, current);
 }
 
-Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) {
+Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key, ServerId delegate) {
   SF_RETURN_IF_ERROR(components_->pass_service.AdmitFragment(file, key));
   SF_RETURN_IF_ERROR(components_->context.CheckNotRevoking(file, key));
-  return components_->unconfirmed.AdmitFragment(file, key);
+  return components_->unconfirmed.AdmitFragment(file, key, delegate);
 }
 
 Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& location,
                                         Incarnation home_incarnation) {
-  SF_RETURN_IF_ERROR(CheckFragment(file, location.fragment.GetKey()));
+  SF_RETURN_IF_ERROR(CheckFragment(file, location.fragment.GetKey(), location.delegate.server));
   // An earlier incarnation may have stored the data, released the copy and then lost its disk.
   // An acting owner cannot take the data instead, but it releases no copy that was sent in its
   // epoch.
@@ -139,6 +139,10 @@ Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& loc
   home_incarnation = std::max(home_incarnation, GetIncarnation(location.fragment.version));
   SF_RETURN_IF_ERROR(CheckFence(Dependency{location.fragment.home, home_incarnation}));
   return CheckFence(location.delegate);
+}
+
+std::optional<std::set<ServerId>> RedundancyManager::ListUnconfirmedDelegates(FileId file) const {
+  return components_->unconfirmed.ListDelegates(file);
 }
 
 Status RedundancyManager::CheckSpace(Duration age, Duration timeout) const {

@@ -77,9 +77,11 @@ class RedundancyManager {
   // Call in the same way before appending a client's fragment. Returns kRetryError while the
   // fragment is being revoked or freed, or the logged bound of the unconfirmed versions is above
   // it.
-  Status CheckFragment(FileId file, const FragmentKey& key);
+  Status CheckFragment(FileId file, const FragmentKey& key, ServerId delegate = kNoServer);
   // CheckFragment and CheckFence, for a location record. See LocationRequest::home_incarnation.
   Status CheckLocation(FileId file, const FragmentLocation& location, Incarnation home_incarnation);
+  // See RedundancyHost::ListUnconfirmedDelegates.
+  std::optional<std::set<ServerId>> ListUnconfirmedDelegates(FileId file) const;
 
   // Call before admitting a flow of new data. Returns kRetryError while the disk is nearly full and
   // overwritten data is about to be freed, so that rewriting a file does not fill it. A write with

@@ -54,6 +54,9 @@ class DataPath final : private RedundancyHost {
     changes_.RecordChange(file);
     return changes_.RevokeLeases(file);
   }
+  std::optional<std::set<ServerId>> ListUnconfirmedDelegates(FileId file) const override {
+    return redundancy_.ListUnconfirmedDelegates(file);
+  }
   Task<Status> SyncFileEvents() override { return events_.Synchronize(); }
   Task<Status> WaitForFileEvents(Revision revision) override {
     return events_.WaitForRevision(revision);

@@ -262,7 +262,8 @@ Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool load
                   {query.range.end()}};
   }
   SF_CO_ASSIGN_OR_RETURN(const MergedListing listing,
-                         co_await lister_.ListAvailable(file.layout, query));
+                         co_await lister_.ListAvailable(
+                             file.layout, query, ListRequiredServers(key.first, file.layout)));
   file.state.Merge(listing.state);
   file.max_span = std::max(file.max_span, listing.max_span);
   co_await AnnounceNewCopies(key.first, listing.entries);
@@ -270,6 +271,14 @@ Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool load
   if (cached == buckets_.end() || cached->second.get() != &bucket) co_return Status();
   AddListedEntries(key.first, listing.entries);
   co_return Status();
+}
+
+// Until a write has stored its group, only its delegate describes a location that is no longer
+// cached. The write may be acknowledged after the load, and does not tell the location again.
+std::set<ServerId> ShardDirectory::ListRequiredServers(FileId file, const Layout& layout) const {
+  if (host_ == nullptr) return {};
+  return host_->ListUnconfirmedDelegates(file).value_or(
+      std::set(layout.servers.begin(), layout.servers.end()));
 }
 
 // A failed write's copy changes the file when it is first listed, which may be at any later time.

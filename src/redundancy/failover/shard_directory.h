@@ -70,6 +70,8 @@ class ShardDirectory {
   Task<Status> WaitForLoad(Loadable& loadable, FileId file);
   Task<> RunLoad(BucketKey key, BucketPtr bucket, bool loads_file);
   Task<Status> LoadBucket(BucketKey key, Bucket& bucket, bool loads_file);
+  // The servers that a load which starts now must not leave out.
+  std::set<ServerId> ListRequiredServers(FileId file, const Layout& layout) const;
   // For what the cache cannot answer. The result also has the fragments that are put meanwhile.
   Task<Result<MergedListing>> ListUncached(File& file, ShardQuery query);
   Task<Result<RangeSnapshot>> FindUncached(FileId file, std::vector<Extent> ranges);

@@ -88,7 +88,8 @@ Task<Result<MergedListing>> ShardLister::List(const Layout& layout, ShardQuery q
 // Without its copy, a fragment is known only from its group, which a pass may move from a server
 // that has yet to list to one that has. The first round therefore only dates the second, which
 // counts if no server has freed a group in between.
-Task<Result<MergedListing>> ShardLister::ListAvailable(const Layout& layout, ShardQuery query) {
+Task<Result<MergedListing>> ShardLister::ListAvailable(const Layout& layout, ShardQuery query,
+                                                       std::set<ServerId> required_servers) {
   const ServerInfo* self = peers_.view().FindServer(shard_);
   if (self == nullptr || !self->shard.is_rebuilt) co_return co_await List(layout, query);
   const Semaphore::Permit permit = co_await permits_.Acquire();
@@ -108,6 +109,13 @@ Task<Result<MergedListing>> ShardLister::ListAvailable(const Layout& layout, Sha
   for (const ServerId server : first->pending_servers) {
     std::erase_if(queues_[server].queries,
                   [&](const PendingQuery& pending) { return pending.collection == first; });
+  }
+  for (const ServerId server : skipped_servers) {
+    if (!required_servers.contains(server)) continue;
+    co_return MakeError(
+        kRetryError,
+        "shard={} waits for server={}, which may have the only record of an unfinished write",
+        shard_, server);
   }
   SF_CO_ASSIGN_OR_RETURN(const auto second, StartCollection(layout, query, skipped_servers));
   SF_CO_ASSIGN_OR_RETURN(MergedListing listing,

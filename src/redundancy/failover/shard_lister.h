@@ -42,8 +42,10 @@ class ShardLister {
   // that damage marks record do not count.
   Task<Result<MergedListing>> List(const Layout& layout, ShardQuery query);
   // The same, but for a rebuilt shard a silent server only counts as lacking records. The fragments
-  // of which it has copies are then kMissing, or absent if they were never acknowledged.
-  Task<Result<MergedListing>> ListAvailable(const Layout& layout, ShardQuery query);
+  // of which it has copies are then kMissing, or absent if they were never acknowledged. None of
+  // `required_servers` is left out.
+  Task<Result<MergedListing>> ListAvailable(const Layout& layout, ShardQuery query,
+                                            std::set<ServerId> required_servers);
   // Whether a listing has needed a server that keeps its lease but cannot be reached from here,
   // and another acting owner may reach it.
   bool is_partitioned() const { return is_partitioned_; }

@@ -32,16 +32,16 @@ UnconfirmedFragments::UnconfirmedFragments(RedundancyContext& context)
   tasks_.Spawn(LogBoundPeriodically());
 }
 
-Status UnconfirmedFragments::AdmitFragment(FileId file, const FragmentKey& key) {
+Status UnconfirmedFragments::AdmitFragment(FileId file, const FragmentKey& key, ServerId delegate) {
   if (!has_parity_ || key.home != context_.server_id()) return {};
-  if (admission_times_.size() >= kMaxAdmittedCount) {
+  if (admissions_.size() >= kMaxAdmittedCount) {
     Version start = unlisted_versions_ ? unlisted_versions_->start : key.version;
-    for (const auto& [fragment, time] : std::exchange(admission_times_, {})) {
+    for (const auto& [fragment, admission] : std::exchange(admissions_, {})) {
       start = std::min(start, fragment.key.version);
     }
     unlisted_versions_ = {start, context_.host.AllocateVersion(), context_.loop.Now()};
   }
-  admission_times_.insert_or_assign({file, key}, context_.loop.Now());
+  admissions_.insert_or_assign({file, key}, Admission{context_.loop.Now(), delegate});
   if (key.version < appended_bound_) LogBound(key.version);
   const Version bound =
       std::max(appended_bound_, context_.store.GetVariable(Variable::kConfirmedVersion));
@@ -51,7 +51,7 @@ Status UnconfirmedFragments::AdmitFragment(FileId file, const FragmentKey& key) 
 }
 
 void UnconfirmedFragments::Confirm(const FileFragmentKey& fragment) {
-  admission_times_.erase(fragment);
+  admissions_.erase(fragment);
   const bool is_unlisted = unlisted_versions_ && fragment.key.version < unlisted_versions_->end;
   if (!is_unlisted && !context_.IsActing()) return;
   if (confirmed_fragments_.size() >= kMaxConfirmedCount) confirmed_fragments_.clear();
@@ -62,7 +62,7 @@ bool UnconfirmedFragments::Contains(FileId file, const FragmentEntry& entry) con
   const FileFragmentKey fragment{file, entry.fragment.GetKey()};
   if (fragment.key.tag != 0) return false;  // A pass trims only protected fragments.
   if (entry.state == FragmentState::kMissing && !MayHaveLoneRow(entry)) return false;
-  if (admission_times_.contains(fragment)) return true;
+  if (admissions_.contains(fragment)) return true;
   bool is_unlisted = unlisted_versions_ && unlisted_versions_->Contains(fragment.key.version);
   // A delegate keeps the copy of a failed write past the version floor until it asks the home.
   is_unlisted |= unlisted_versions_ && entry.state == FragmentState::kRemote &&
@@ -76,7 +76,7 @@ bool UnconfirmedFragments::MayRevoke(FileId file, const FragmentEntry& entry) co
   if (MayHaveLoneRow(entry)) return true;
   return Contains(file, entry) &&
          (entry.state == FragmentState::kRemote || entry.fragment.version >= initial_bound_ ||
-          admission_times_.contains({file, entry.fragment.GetKey()}));
+          admissions_.contains({file, entry.fragment.GetKey()}));
 }
 
 void UnconfirmedFragments::NoteFreeing(FileId file, std::span<const FragmentKey> keys) {
@@ -85,12 +85,12 @@ void UnconfirmedFragments::NoteFreeing(FileId file, std::span<const FragmentKey>
   };
   const auto may_be_exposed = [&](const FragmentKey& key) {
     return MayBeExposed(key.version) &&
-           (admission_times_.contains({file, key}) || is_unlisted(key.version));
+           (admissions_.contains({file, key}) || is_unlisted(key.version));
   };
   if (std::ranges::none_of(keys, may_be_exposed)) return;
   if (unlisted_versions_) NoteExposure(unlisted_versions_->end);
-  for (auto entry = admission_times_.lower_bound({file});
-       entry != admission_times_.end() && entry->first.file == file; ++entry) {
+  for (auto entry = admissions_.lower_bound({file});
+       entry != admissions_.end() && entry->first.file == file; ++entry) {
     NoteExposure(entry->first.key.version);
   }
 }
@@ -102,16 +102,26 @@ bool UnconfirmedFragments::MayHaveLoneRow(const FragmentEntry& entry) const {
 
 std::vector<FileFragmentKey> UnconfirmedFragments::ListAdmittedBefore(TimePoint time) const {
   std::vector<FileFragmentKey> fragments;
-  for (const auto& [fragment, admission_time] : admission_times_) {
-    if (admission_time < time) fragments.push_back(fragment);
+  for (const auto& [fragment, admission] : admissions_) {
+    if (admission.time < time) fragments.push_back(fragment);
   }
   return fragments;
 }
 
+std::optional<std::set<ServerId>> UnconfirmedFragments::ListDelegates(FileId file) const {
+  if (unlisted_versions_) return std::nullopt;
+  std::set<ServerId> delegates;
+  for (auto entry = admissions_.lower_bound({file});
+       entry != admissions_.end() && entry->first.file == file; ++entry) {
+    if (entry->second.delegate != kNoServer) delegates.insert(entry->second.delegate);
+  }
+  return delegates;
+}
+
 void UnconfirmedFragments::ConfirmAdmittedBefore(FileId file, TimePoint time) {
-  auto entry = admission_times_.lower_bound({file});
-  while (entry != admission_times_.end() && entry->first.file == file) {
-    entry = entry->second < time ? admission_times_.erase(entry) : std::next(entry);
+  auto entry = admissions_.lower_bound({file});
+  while (entry != admissions_.end() && entry->first.file == file) {
+    entry = entry->second.time < time ? admissions_.erase(entry) : std::next(entry);
   }
 }
 
@@ -134,7 +144,7 @@ Task<> UnconfirmedFragments::LogBoundPeriodically() {
 void UnconfirmedFragments::LogBound(Version limit) {
   if (!has_parity_ || context_.IsActing() || appends_.size() != 0) return;
   if (unlisted_versions_) limit = std::min(limit, unlisted_versions_->start);
-  for (const auto& [fragment, time] : admission_times_) {
+  for (const auto& [fragment, admission] : admissions_) {
     limit = std::min(limit, fragment.key.version);
   }
   // 0 stands for a disk on which no bound was logged.

@@ -30,8 +30,8 @@ class UnconfirmedFragments {
   explicit UnconfirmedFragments(RedundancyContext& context);
 
   // Call right before appending a client's fragment or location record. Returns kRetryError until
-  // the logged bound covers `key`.
-  Status AdmitFragment(FileId file, const FragmentKey& key);
+  // the logged bound covers `key`. `delegate` is that of a location record, or kNoServer.
+  Status AdmitFragment(FileId file, const FragmentKey& key, ServerId delegate);
   void Confirm(const FileFragmentKey& fragment);
   bool Contains(FileId file, const FragmentEntry& entry) const;
   // Contains, but without the stored fragments that the bound at the start had covered, and with
@@ -45,9 +45,11 @@ class UnconfirmedFragments {
   void NoteFreeing(FileId file, std::span<const FragmentKey> keys);
   // Whether `fragment` is unconfirmed, and was admitted after `time`.
   bool IsAdmittedAfter(const FileFragmentKey& fragment, TimePoint time) const {
-    const auto found = admission_times_.find(fragment);
-    return found != admission_times_.end() && found->second > time;
+    const auto found = admissions_.find(fragment);
+    return found != admissions_.end() && found->second.time > time;
   }
+  // See RedundancyHost::ListUnconfirmedDelegates.
+  std::optional<std::set<ServerId>> ListDelegates(FileId file) const;
   // Appends the exact bound. Call it after the last AdmitFragment, before the store is closed.
   void LogFinalBound() { LogBound(context_.host.GetLastVersion() + 1); }
 
@@ -60,6 +62,11 @@ class UnconfirmedFragments {
   void ConfirmUnlistedVersions(VersionRange versions);
 
  private:
+  struct Admission {
+    TimePoint time;
+    ServerId delegate = kNoServer;
+  };
+
   // A missing fragment is known from one row, and its write may have failed before the other.
   bool MayHaveLoneRow(const FragmentEntry& entry) const;
   Task<> LogBoundPeriodically();
@@ -69,7 +76,7 @@ class UnconfirmedFragments {
 
   RedundancyContext& context_;
   const bool has_parity_;
-  std::map<FileFragmentKey, TimePoint> admission_times_;
+  std::map<FileFragmentKey, Admission> admissions_;
   std::optional<VersionRange> unlisted_versions_;
   // A bounded cache of confirmed fragments that would otherwise count as unconfirmed.
   std::set<FileFragmentKey> confirmed_fragments_;
