@@ -10,7 +10,7 @@ install_package() {
   local host
   for host in "$@"; do
     ssh "root@$host" 'systemctl mask etcd && cat > /root/stripeflow.deb &&
-                      apt-get install -y /root/stripeflow.deb' < "$package" || return
+      apt-get install -y --allow-downgrades /root/stripeflow.deb' < "$package" || return
   done
 }
 
