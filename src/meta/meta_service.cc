@@ -18,6 +18,7 @@
 #include "meta/membership/membership.h"
 #include "meta/membership/unfit_servers.h"
 #include "meta/namespace/append_versions.h"
+#include "meta/namespace/extended_attributes.h"
 #include "meta/namespace/file_attributes.h"
 #include "meta/namespace/file_claims.h"
 #include "meta/namespace/file_id_floor.h"
@@ -69,7 +70,8 @@ constexpr bool kNeedsWitnesses =
               UpdateDomainRequest, ReportSpaceRequest, ReportFreeSpaceRequest,
               ReportUnreachableRequest, OpenSessionRequest, CloseSessionRequest,
               ReleaseOrphanRequest, UpdateWitnessesRequest, GetClaimRequest, AnswerClaimRequest,
-              ListMountsRequest, ForgetMountRequest, FindMovedFileRequest>;
+              ListMountsRequest, ForgetMountRequest, FindMovedFileRequest,
+              GetExtendedAttributesRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -174,6 +176,13 @@ class RunningService final : public MetaService {
     RouteOperation<SetAttributesRequest>(
         "set_attributes", [this](Operation& operation, const SetAttributesRequest& request) {
           return attributes_.Set(operation, request, guard_.generation());
+        });
+    RouteOperation<GetExtendedAttributesRequest>("get_extended_attributes", GetExtendedAttributes);
+    RouteOperation<SetExtendedAttributeRequest>(
+        "set_extended_attribute",
+        [this](Operation& operation, const SetExtendedAttributeRequest& request) {
+          return SetExtendedAttribute(operation, request, runner_.loop(), space_,
+                                      guard_.generation());
         });
     RouteOperation<AppendStateRequest>("get_append_state", GetAppendState);
     RouteOperation<RecordAppendVersionsRequest>(

@@ -73,6 +73,8 @@ inline constexpr FileId kFileRangeSize = 4096;
 inline constexpr Table kEntries{"/stripeflow/entry/"};  // Directory id, name: EntryRecord.
 inline constexpr Table kLinks{"/stripeflow/link/"};     // File id, directory id, name: LinkRecord.
 inline constexpr Table kQuotas{"/stripeflow/quota/"};   // Uid: QuotaAmount, the limits.
+// File id: ExtendedAttributes. Exists unless the file's `user_attribute_version` is 0.
+inline constexpr Table kUserAttributes{"/stripeflow/attributes/"};
 inline constexpr Table kDirectoryTimes{"/stripeflow/time/"};    // Directory id: DirectoryTimes.
 inline constexpr Table kRequests{"/stripeflow/request/"};       // RequestId: RequestRecord.
 inline constexpr Table kWriters{"/stripeflow/writer/"};         // EtcdChange::writer_id: Marker.
@@ -288,7 +290,7 @@ Result<T> DecodeValue(const KeyValue& entry) {
       suffix = (EncodeValue(fields) + ... + suffix);
       value = Decode<T>(AsBytes(entry.value + suffix));
     };
-    decode_without(false);
+    decode_without(false, MaskedAclEntries(), std::optional<Acl>(), std::uint64_t{0});
     decode_without(std::int64_t{0});
     decode_without(std::uint32_t{0}, Striping());
   }

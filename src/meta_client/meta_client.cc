@@ -171,6 +171,18 @@ Task<Result<FileInfo>> MetaClient::SetAttributes(SetAttributesRequest request, T
   }
 }
 
+Task<Result<FileInfo>> MetaClient::SetExtendedAttribute(SetExtendedAttributeRequest request,
+                                                        TimePoint deadline) {
+  const LookupRequest lookup{.path = {.base = request.file}};
+  request.call_time_ns = std::max(request.call_time_ns, clock_.GetUnixTimeNs());
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await Call(lookup, deadline));
+    request.expected_version = request.GetVersion(file);
+    Result<FileInfo> reply = co_await Call(request, deadline);
+    if (reply.status().code() != kPreconditionError) co_return reply;
+  }
+}
+
 Task<Result<RegisterReply>> MetaClient::Register(RegisterRequest request, TimePoint deadline) {
   while (true) {
     SF_CO_ASSIGN_OR_RETURN(const auto view, co_await GetView(Duration::zero(), deadline));

@@ -11,6 +11,7 @@
 #include "base/task.h"
 #include "meta_client/cluster_clock.h"
 #include "net/channel.h"
+#include "protocol/extended_attribute_messages.h"
 #include "protocol/meta_messages.h"
 
 namespace stripeflow {
@@ -58,6 +59,8 @@ class MetaClient {
   Task<Result<RemoveReply>> Rename(RenameRequest request, TimePoint deadline,
                                    std::atomic<FileId>* unlinked_file = nullptr);
   Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request, TimePoint deadline);
+  Task<Result<FileInfo>> SetExtendedAttribute(SetExtendedAttributeRequest request,
+                                              TimePoint deadline);
   Task<Result<RegisterReply>> Register(RegisterRequest request, TimePoint deadline);
 
   // Returns all pages of a directory.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "net/frame.h"
+#include "protocol/acl.h"
 #include "protocol/caller.h"
 #include "protocol/file_state.h"
 #include "protocol/layout.h"
@@ -54,7 +55,7 @@ struct FileInfo {
   std::int64_t access_time_ns = 0;
   std::int64_t modification_time_ns = 0;
   std::int64_t change_time_ns = 0;
-  // Counts the changes of `mode`, `uid` and `gid`.
+  // Counts the changes of `mode`, `uid`, `gid` and the ACLs.
   std::uint64_t permission_version = 0;
   FileId parent = 0;  // 0 for an orphan: a file that is unlinked but still open.
   std::string name;
@@ -71,9 +72,14 @@ struct FileInfo {
   std::int64_t superseded_write_time_ns = 0;
   // Mounts buffer the writes of later opens. New files and directories inherit it.
   bool uses_write_behind = false;
+  MaskedAclEntries acl_entries;    // With `mode`, the access ACL.
+  std::optional<Acl> default_acl;  // Of a directory.
+  // Counts the changes of the user attributes. 0 if the file has never had one.
+  std::uint64_t user_attribute_version = 0;
   SF_FIELDS(id, type, mode, uid, gid, access_time_ns, modification_time_ns, change_time_ns,
             permission_version, parent, name, layout, symlink_target, last_truncate, entry_revision,
-            other_link_count, striping, superseded_write_time_ns, uses_write_behind)
+            other_link_count, striping, superseded_write_time_ns, uses_write_behind, acl_entries,
+            default_acl, user_attribute_version)
 };
 
 // Serves lookup, stat, open, readlink, and the layout of a file id.
@@ -113,6 +119,7 @@ struct CreateRequest {
   // If false and `type` is kRegular, a symlink is followed and an existing regular file returned.
   bool is_exclusive = true;
   std::uint32_t mode = 0644;
+  std::uint32_t umask = 0;  // Applies unless the directory has a default ACL.
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
   // These take precedence over the directory's striping, and that over `default_striping`. The last
@@ -125,8 +132,8 @@ struct CreateRequest {
   // The result is kPreconditionError unless the file can still get this id and layout.
   std::optional<FileReservation> reservation;
   RequestId request_id;
-  SF_FIELDS(path, type, is_exclusive, mode, uid, gid, stripe_size, stripe_count, default_striping,
-            symlink_target, caller, reservation, request_id)
+  SF_FIELDS(path, type, is_exclusive, mode, umask, uid, gid, stripe_size, stripe_count,
+            default_striping, symlink_target, caller, reservation, request_id)
 };
 
 // Gives `file` another name. ENOENT if it has none left, and ESTALE if a copy has replaced it.

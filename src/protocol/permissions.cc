@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <span>
 
 namespace stripeflow {
 namespace {
@@ -36,8 +37,31 @@ bool GrantsAccess(const Caller& caller, const Permissions& file, std::uint32_t r
     return (file.mode >> shift & required_bits) == required_bits;
   };
   if (caller.uid == file.uid) return has_bits(kOwnerShift);
-  return (MayBeMember(caller, file.gid) && has_bits(kGroupShift)) ||
-         (!IsMember(caller, file.gid) && has_bits(0));
+  // Linux ignores an ACL whose mask is empty.
+  const bool uses_acl = !file.acl_entries.empty() && (file.mode & S_IRWXG) != 0;
+  static constexpr AclEntry kOwningGroup{AclTag::kOwningGroup, S_IRWXO};
+  bool is_in_group_class = false;
+  for (const AclEntry& entry : uses_acl ? file.acl_entries : std::span(&kOwningGroup, 1)) {
+    const bool is_granted =
+        (entry.permission_bits & required_bits) == required_bits && has_bits(kGroupShift);
+    if (entry.tag == AclTag::kUser) {
+      if (entry.id == caller.uid) return is_granted;
+      continue;
+    }
+    const std::uint32_t gid = entry.tag == AclTag::kGroup ? entry.id : file.gid;
+    if (is_granted && MayBeMember(caller, gid)) return true;
+    is_in_group_class |= IsMember(caller, gid);
+  }
+  return !is_in_group_class && has_bits(0);
+}
+
+void InheritGroup(const FileInfo& directory, const std::optional<Caller>& caller, FileInfo& file) {
+  file.gid = directory.gid;
+  if (file.type == FileType::kDirectory) {
+    file.mode |= S_ISGID;
+  } else if ((file.mode & S_IXGRP) != 0 && caller && !MaySetGroupId(*caller, file)) {
+    file.mode &= ~S_ISGID;
+  }
 }
 
 Status CheckOwnerUpdate(const Caller& caller, const FileInfo& file,
@@ -55,6 +79,17 @@ Status CheckOwnerUpdate(const Caller& caller, const FileInfo& file,
 }
 
 }  // namespace
+
+ExtendedAttributes ListAcls(const Permissions& file) {
+  ExtendedAttributes acls;
+  if (!file.acl_entries.empty()) {
+    acls.push_back(
+        {std::string(kAccessAclName), FormatAcl({file.mode & ACCESSPERMS, file.acl_entries})});
+  }
+  if (file.default_acl)
+    acls.push_back({std::string(kDefaultAclName), FormatAcl(*file.default_acl)});
+  return acls;
+}
 
 Status CheckAccess(const Caller& caller, const Permissions& file, std::uint32_t required_bits) {
   if (GrantsAccess(caller, file, required_bits) || HasCapability(caller, file, CAP_DAC_OVERRIDE) ||
@@ -95,21 +130,25 @@ Status CheckUpdate(const Caller& caller, const FileInfo& file, const SetAttribut
   return CheckAccess(caller, Permissions::FromFile(file), W_OK);
 }
 
+Status CheckUserAttributeChange(const Caller& caller, const FileInfo& file) {
+  if (file.type == FileType::kDirectory && (file.mode & S_ISVTX) != 0)
+    SF_RETURN_IF_ERROR(CheckOwner(caller, file));
+  return CheckAccess(caller, Permissions::FromFile(file), W_OK);
+}
+
 bool MaySetGroupId(const Caller& caller, const FileInfo& file) {
   return MayBeMember(caller, file.gid) ||
          HasCapability(caller, Permissions::FromFile(file), CAP_FSETID);
 }
 
-void InheritAttributes(const FileInfo& directory, const std::optional<Caller>& caller,
-                       FileInfo& file) {
+void InheritAttributes(const FileInfo& directory, const CreateRequest& request, FileInfo& file) {
   file.uses_write_behind = directory.uses_write_behind;
-  if ((directory.mode & S_ISGID) == 0) return;
-  file.gid = directory.gid;
-  if (file.type == FileType::kDirectory) {
-    file.mode |= S_ISGID;
-  } else if ((file.mode & S_IXGRP) != 0 && caller && !MaySetGroupId(*caller, file)) {
-    file.mode &= ~S_ISGID;
-  }
+  if ((directory.mode & S_ISGID) != 0) InheritGroup(directory, request.caller, file);
+  if (file.type == FileType::kSymlink) return;
+  const Acl acl = directory.default_acl.value_or(Acl{~request.umask & ACCESSPERMS});
+  file.mode &= acl.mode | ~ACCESSPERMS;
+  file.acl_entries = acl.masked_entries;
+  if (file.type == FileType::kDirectory) file.default_acl = directory.default_acl;
 }
 
 }  // namespace stripeflow

@@ -7,6 +7,7 @@
 #include "protocol/confirmation_messages.h"
 #include "protocol/data_messages.h"
 #include "protocol/etcd_progress_messages.h"
+#include "protocol/extended_attribute_messages.h"
 #include "protocol/fence_messages.h"
 #include "protocol/format_messages.h"
 #include "protocol/guarantee_messages.h"
@@ -73,7 +74,8 @@ using MetaRequests = std::tuple<
     RecordAppendVersionsRequest, FindLaterAppendRequest, GetSupportedFormatsRequest,
     GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest, ReportFreeSpaceRequest,
     PublishClaimRequest, GetClaimRequest, AnswerClaimRequest, KeepFileRequest, ListMountsRequest,
-    ForgetMountRequest, ReplaceClaimedFileRequest, FindMovedFileRequest>;
+    ForgetMountRequest, ReplaceClaimedFileRequest, FindMovedFileRequest,
+    GetExtendedAttributesRequest, SetExtendedAttributeRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

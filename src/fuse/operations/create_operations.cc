@@ -199,14 +199,14 @@ void DeferCreate(Shard& shard, Request& request, PreparedOpen& open, mode_t mode
   CreateRequest create =
       MakeCreateRequest(shard, open.path, FileType::kRegular, mode, *open.caller);
   create.reservation = open.reply.reservation;
-  FileInfo info{.id = create.reservation->id,
+  FileInfo info{.id = open.reply.reservation->id,
                 .mode = create.mode,
                 .uid = create.uid,
                 .gid = create.gid,
                 .parent = open.path.base,
                 .name = open.path.path,
-                .layout = create.reservation->layout};
-  InheritAttributes(open.reply.directory, create.caller, info);
+                .layout = open.reply.reservation->layout};
+  InheritAttributes(open.reply.directory, create, info);
   Shard& owner = shard.mount().GetShard(info.id);
   const auto creation = std::make_shared<FileCreation>(owner.loop(), request.caller().pid);
   shard.mount().hints().ForgetLookup(request.caller().pid);

@@ -212,7 +212,7 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
   } else {
     SF_CO_ASSIGN_OR_RETURN(file.id, co_await file_ids_.Allocate(view->revision));
   }
-  InheritAttributes(parent, request.caller, file);
+  InheritAttributes(parent, request, file);
   if (file.type == FileType::kDirectory) file.striping = parent.striping;
   if (file.type == FileType::kRegular) {
     const Striping striping =
@@ -460,6 +460,7 @@ Task<Result<RemoveReply>> DirectoryTree::UnlinkFile(Operation& operation, const 
 
 void DirectoryTree::DeleteFile(Operation& operation, const FileInfo& file) {
   operation.Delete(kFiles.GetKey(file.id));
+  if (file.user_attribute_version != 0) operation.Delete(kUserAttributes.GetKey(file.id));
   if (file.type == FileType::kDirectory) operation.Delete(kDirectoryTimes.GetKey(file.id));
   if (file.type == FileType::kRegular) events_.Append(operation, {file.id, file.layout.servers});
 }

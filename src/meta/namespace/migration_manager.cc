@@ -1,6 +1,7 @@
 #include "meta/namespace/migration_manager.h"
 
 #include "meta/locks/lock_pages.h"
+#include "meta/namespace/extended_attributes.h"
 #include "meta/namespace/file_claims.h"
 #include "meta/placement/pool_records.h"
 #include "meta/restore/rollback_guard.h"
@@ -147,6 +148,7 @@ Task<Result<EmptyReply>> MigrationManager::ReplaceFile(Operation& operation,
   auto& [original, copy] = files;
   SF_CO_RETURN_IF_ERROR(co_await PruneRecords(operation));
   CopyAttributes(request, original, copy);
+  SF_CO_RETURN_IF_ERROR(co_await CopyExtendedAttributes(operation, original, copy));
   SF_CO_RETURN_IF_ERROR(co_await tree_.ReplaceFile(operation, original, copy));
   operation.Write(kMigratedFiles.GetKey(original.id), copy.id);
   operation.Delete(kPendingCopies.GetKey(original.id));

@@ -58,7 +58,8 @@ WriteClass ClassifyWrites(const Transaction& transaction) {
 std::int64_t MeasureNamespaceGrowth(const Transaction& transaction, const SnapshotStore& reads) {
   const auto get_size = [](const std::string& key, std::string_view value) -> std::int64_t {
     const auto has_key = [&](const Table& table) { return key.starts_with(table.prefix); };
-    if (std::ranges::none_of(std::array{kFiles, kEntries, kLinks}, has_key)) return 0;
+    if (std::ranges::none_of(std::array{kFiles, kEntries, kLinks, kUserAttributes}, has_key))
+      return 0;
     return static_cast<std::int64_t>(kKeyOverheadBytes + key.size() + value.size());
   };
   std::int64_t growth = 0;

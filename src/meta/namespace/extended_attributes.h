@@ -1,0 +1,20 @@
+#pragma once
+
+#include "meta/key_value/operation.h"
+#include "protocol/extended_attribute_messages.h"
+
+// The ACLs are part of a file's record, because permission checks need them. The user attributes
+// have a key of their own, which no lookup reads.
+namespace stripeflow::meta {
+
+Task<Result<ExtendedAttributesReply>> GetExtendedAttributes(
+    Operation& operation, const GetExtendedAttributesRequest& request);
+// `generation` is that of the last restore.
+Task<Result<FileInfo>> SetExtendedAttribute(Operation& operation,
+                                            const SetExtendedAttributeRequest& request,
+                                            const Clock& clock, SpaceLimiter& space,
+                                            std::uint64_t generation);
+// Replaces those of `copy`, whose record the caller must write.
+Task<Status> CopyExtendedAttributes(Operation& operation, const FileInfo& original, FileInfo& copy);
+
+}  // namespace stripeflow::meta
