@@ -17,6 +17,9 @@ does not, the mount then [refuses the lookup](link-after-remote-rename-fails.md)
 For them the mount now tracks files instead of threads. Each new name of a file gives separate inodes until a request uses one, which proves that its lookup held the directory's lock.
 Refusing a fixed number of lookups would not do, since other threads' revalidations take no lock and could use the refusals up.
 
+**A replaced target.** If the kernel's entry of the target is outdated, it sends two lookups for it, and the first displaced the saved lookup of the source. An independent model-run record found that:
+24 of 300 races succeeded twice. The mount now compares with the thread's last lookup of another name.
+
 **Cost:** The mount keeps each thread's last lookup for 10 minutes, and for hidden callers each file's. An `O_PATH` open sends no request, so a hidden caller's first one after another host's rename
 gives a descriptor whose calls fail with `ESTALE`.
 

@@ -333,6 +333,20 @@ TEST_P(RenameRaceTest, MkdirFindsAFileThatWasRenamedSinceItsLookup) {
   EXPECT_EQ(error, EEXIST);
 }
 
+// The first mount's kernel has an outdated entry of the target, and so looks it up twice.
+TEST_P(RenameRaceTest, OneOfTwoRenamesOntoAReplacedFileSucceeds) {
+  Duration rename_time = 5ms;
+  for (int index = 0; index < kCallCount; ++index) {
+    const std::string source = fmt::format("{}.queued", index);
+    const std::string target = fmt::format("{}.claimed", index);
+    WriteWholeFile(GetPath(target), "");
+    WriteWholeFile(GetSecondPath(source), "");
+    std::filesystem::rename(GetSecondPath(source), GetSecondPath(target));
+    WriteWholeFile(GetSecondPath(source), "");
+    ASSERT_NO_FATAL_FAILURE(ExpectOneRenameToSucceed(source, target, index, rename_time));
+  }
+}
+
 TEST_P(RenameRaceTest, OneOfTwoRenamesOntoAnExistingFileSucceeds) {
   Duration rename_time = 5ms;
   for (int index = 0; index < kCallCount; ++index) {

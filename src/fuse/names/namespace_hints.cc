@@ -41,8 +41,9 @@ void NamespaceHints::SaveLookup(pid_t thread_id, const PathReference& path, cons
                                 TimePoint start_time, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   RefreshDirectory(file, start_time);
+  SavedLookup& lookup = lookups_[thread_id];
   // All threads outside the mount's PID namespace have the id 0.
-  lookups_[thread_id] = {path, GetEntryVersion(file), now, /*may_be_rename_source=*/thread_id != 0};
+  lookup = {.last = {path, GetEntryVersion(file)}, .previous = lookup.FindRenameSource(path), .save_time = now, .may_be_rename_source = thread_id != 0};
   const auto found = directories_.find(path.base);
   if (found == directories_.end()) return;
   SavedDirectory& saved = found->second;
@@ -55,8 +56,8 @@ void NamespaceHints::SaveLookup(pid_t thread_id, const PathReference& path, cons
 std::optional<EntryVersion> NamespaceHints::TakeLookup(pid_t thread_id, const PathReference& path) {
   const std::scoped_lock lock(mutex_);
   const auto saved = lookups_.extract(thread_id);
-  if (saved.empty() || !HaveEqualFields(saved.mapped().path, path)) return std::nullopt;
-  return saved.mapped().version;
+  if (saved.empty() || !HaveEqualFields(saved.mapped().last.path, path)) return std::nullopt;
+  return saved.mapped().last.version;
 }
 
 std::optional<std::string> NamespaceHints::FindNameBeforeRename(pid_t thread_id,
@@ -65,11 +66,9 @@ std::optional<std::string> NamespaceHints::FindNameBeforeRename(pid_t thread_id,
   const std::scoped_lock lock(mutex_);
   const auto found = lookups_.find(thread_id);
   if (found == lookups_.end()) return std::nullopt;
-  const SavedLookup& saved = found->second;
-  const bool is_renamed = saved.may_be_rename_source && saved.version.file == file.id &&
-                          saved.version.entry_revision != file.entry_revision &&
-                          !HaveEqualFields(saved.path, path);
-  return is_renamed ? std::optional(saved.path.path) : std::nullopt;
+  const std::optional<FoundName> source = found->second.FindRenameSource(path);
+  const bool is_renamed = source && source->version.file == file.id && source->version.entry_revision != file.entry_revision;
+  return is_renamed ? std::optional(source->path.path) : std::nullopt;
 }
 
 void NamespaceHints::RuleOutRename(pid_t thread_id) {

@@ -43,8 +43,7 @@ class NamespaceHints {
                   TimePoint start_time, TimePoint now);
   // What the last lookup of `thread_id` found, if it was of `path`. It may be outdated.
   std::optional<EntryVersion> TakeLookup(pid_t thread_id, const PathReference& path);
-  // The other name, if any, under which the last lookup of `thread_id` found `file` before a
-  // rename.
+  // The other name, if any, under which `thread_id` found `file` before a rename, in its last lookup that was not of `path`.
   std::optional<std::string> FindNameBeforeRename(pid_t thread_id, const PathReference& path,
                                                   const FileInfo& file) const;
   // Call it for a request or a reply that cannot occur between the two lookups of a rename.
@@ -78,9 +77,21 @@ class NamespaceHints {
     TimePoint save_time;
     TimePoint expiry;
   };
-  struct SavedLookup {
+  struct FoundName {
     PathReference path;
     EntryVersion version;
+  };
+  struct SavedLookup {
+    // What a rename to `target` would have found as its source.
+    std::optional<FoundName> FindRenameSource(const PathReference& target) const {
+      if (!may_be_rename_source) return std::nullopt;
+      return HaveEqualFields(last.path, target) ? previous : last;
+    }
+
+    FoundName last;
+    // The lookup before those of `last.path`, if it may be of a rename's source. The kernel looks
+    // the target up twice if its cached entry is outdated.
+    std::optional<FoundName> previous;
     TimePoint save_time;
     bool may_be_rename_source = false;
     int refusal_count = 0;
