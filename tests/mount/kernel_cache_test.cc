@@ -103,7 +103,9 @@ TEST_F(KernelCacheTest, AMappingFollowsAnotherMountAfterItsDescriptorIsClosed) {
 
 TEST_F(KernelCacheTest, TheUnreadSizeFollowsAnotherMount) {
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
-  for (const int flags : {O_RDONLY, O_RDWR}) {
+  for (const auto& [flags, other_flags] :
+       {std::pair(O_RDONLY, O_RDONLY), {O_RDWR, O_RDWR}, {O_RDONLY, O_WRONLY}}) {
+    const FileDescriptor other_file = OpenFile(GetPath("file"), other_flags);
     const FileDescriptor file = OpenFile(GetPath("file"), flags);
     for (const int size : {100, 10}) {
       ASSERT_EQ(::ftruncate(writer.get(), size), 0);

@@ -18,7 +18,11 @@ bool NeedsPoll(const FileNode& node, TimePoint now) {
   if (node.pages.may_be_cached()) return true;
   // Most files are open only briefly.
   if (now < node.watch.size_time + ChangeMonitor::kInterval) return false;
-  return !node.StaysInflated() || !node.IsBeingWritten(now - ChangeMonitor::kInterval);
+  if (!node.StaysInflated()) return true;
+  // Only FIONREAD takes the size from an inflated inode.
+  const bool has_reader =
+      node.read_write_count != 0 || node.open_count > node.kernel_size.writer_count();
+  return has_reader && !node.IsBeingWritten(now - ChangeMonitor::kInterval);
 }
 
 Extent ConvertToFileRange(const Layout& layout, ServerId server, Extent range) {

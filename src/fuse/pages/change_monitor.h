@@ -11,7 +11,8 @@ namespace stripeflow::mount {
 // until this class has updated the kernel.
 //
 // It also polls the servers of one shard's open files, which renews the watches and finds lost
-// ones. That leaves out the files that this mount is writing and whose inode is inflated.
+// ones. It leaves out an inflated inode while this mount writes to it, or has it open only for
+// that.
 class ChangeMonitor {
  public:
   static constexpr Duration kInterval = 200ms;
