@@ -1,6 +1,7 @@
 // Threads of two mounts open one name with O_CREAT and O_EXCL. A mount looks the name up before the
 // kernel takes the directory's lock, answers the create request with a reserved file id, and commits
-// after the lock is released. The floor of the file ids may rise at any time.
+// after the lock is released. The floor of the file ids may rise at any time, and a placement change
+// may rewrite the view.
 //
 // Properties: an open succeeds only for the file that has the name, and no file is created below the
 // floor. The kernel keeps the name of a file that is being opened. ESTALE never reaches a program.
@@ -8,6 +9,7 @@
 // weakened: NO_COMMIT_WAIT The getattr request after the create does not wait for the commit.
 // weakened: NO_LOOKUP_WAIT A lookup does not wait for its mount's commit of the same name.
 // weakened: NO_VIEW_CHECK A commit accepts an id from before the last membership change.
+// weakened: PLACEMENT_HIDES_FLOOR A placement change does not compare the revision that it has read.
 // weakened: DEFER_RETRY The kernel's second attempt defers its commit too.
 
 #define THREAD_COUNT 3
@@ -18,6 +20,7 @@ byte named_id;
 byte next_id = 1;
 byte floor_id;
 byte view_revision;
+byte member_change_revision;  // Of the last change of the view that is no placement change.
 
 // Each mount and its kernel.
 bool is_locked[2];
@@ -40,7 +43,7 @@ inline Commit(thread) {
   if
   :: named_id != 0 -> outcome[thread] = kExists
 #ifndef NO_VIEW_CHECK
-  :: named_id == 0 && reserved_revision[thread] != view_revision -> outcome[thread] = kOutdated
+  :: named_id == 0 && reserved_revision[thread] < member_change_revision -> outcome[thread] = kOutdated
 #endif
   :: else ->
      assert(reserved_id[thread] >= floor_id);
@@ -115,6 +118,18 @@ active [THREAD_COUNT] proctype Committer() {
 
 active proctype RaiseFloor() {
   do
-  :: d_step { view_revision < 2 -> floor_id = next_id; view_revision++ }
+  :: d_step { view_revision < 2 -> floor_id = next_id; view_revision++; member_change_revision = view_revision }
   od
+}
+
+active proctype ChangePlacement() {
+#ifdef PLACEMENT_HIDES_FLOOR
+  byte read_revision;
+  read_revision = member_change_revision;
+  d_step { view_revision++; member_change_revision = read_revision }
+#else
+  do
+  :: d_step { view_revision < 2 -> view_revision++ }
+  od
+#endif
 }

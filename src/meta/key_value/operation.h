@@ -36,12 +36,14 @@ Task<Result<RangeResult>> ReadRange(KeyValueStore& store, KeyRange range);
 // Runs `tasks` concurrently and returns the first error, if any.
 Task<Status> WhenAllSucceed(std::vector<Task<Status>> tasks);
 
-// `result` is from the read of one key.
+// `result` is from the read of one key. Any value can be read as a Marker.
 template <typename T>
 Result<Stored<T>> DecodeStored(const RangeResult& result) {
   Stored<T> stored;
   if (result.entries.empty()) return stored;
-  SF_ASSIGN_OR_RETURN(stored.value, DecodeValue<T>(result.entries[0]));
+  if constexpr (!std::is_same_v<T, Marker>) {
+    SF_ASSIGN_OR_RETURN(stored.value, DecodeValue<T>(result.entries[0]));
+  }
   stored.revision = result.entries[0].revision;
   return stored;
 }

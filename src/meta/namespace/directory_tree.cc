@@ -8,6 +8,7 @@
 #include "meta/namespace/hard_links.h"
 #include "meta/namespace/migration_manager.h"
 #include "meta/namespace/placement.h"
+#include "meta/namespace/reservations.h"
 #include "meta/placement/pool_records.h"
 #include "protocol/permissions.h"
 
@@ -97,22 +98,6 @@ Task<Status> CheckNoCycle(Operation& operation, const RenameRequest& request, Fi
     ancestor = file.value.parent;
   }
   co_return Status();
-}
-
-// The id was allocated after `view_revision`, so while that is current, it is above the floor and
-// the limits of all repairs, like that of any other new file.
-Task<Status> CheckReservation(Operation& operation, const FileReservation& reservation,
-                              const FileReservation& current) {
-  if (Encode(reservation) != Encode(current)) {
-    co_return MakeError(kPreconditionError, "the reservation of file={} is outdated", current.id);
-  }
-  const std::string key = kFiles.GetKey(current.id);
-  if (!operation.is_retry()) {
-    operation.Watch(key, 0);
-    co_return Status();
-  }
-  SF_CO_ASSIGN_OR_RETURN(const auto file, co_await operation.Read<FileInfo>(key));
-  co_return file.exists() ? MakeError(EINVAL, "the reserved file={} exists", current.id) : Status();
 }
 
 Task<Status> CheckEmpty(Operation& operation, const PathReference& path, FileId directory) {
@@ -220,11 +205,13 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
                       MergeStriping(parent.striping, request.default_striping));
     SF_CO_ASSIGN_OR_RETURN(file.layout, PlaceFile(*view, file.id, striping));
     operation.Watch(kMembershipKey, view->revision);
+    if (const std::optional<FileReservation>& reservation = request.reservation) {
+      const FileReservation current{file.id, file.layout, view->revision,
+                                    parent.permission_version};
+      SF_CO_RETURN_IF_ERROR(co_await CheckReservation(operation, *view, *reservation, current));
+      file.layout = reservation->layout;
+    }
     LinkPoolsOfFile(operation, *view, file.layout);
-  }
-  if (request.reservation) {
-    const FileReservation current{file.id, file.layout, view->revision, parent.permission_version};
-    SF_CO_RETURN_IF_ERROR(co_await CheckReservation(operation, *request.reservation, current));
   }
   co_return file;
 }

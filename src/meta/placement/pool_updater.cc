@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "meta/placement/placement_changes.h"
 #include "meta/placement/pool_records.h"
 #include "protocol/file_list_cursor.h"
 
@@ -43,7 +44,7 @@ Task<Result<EmptyReply>> PoolUpdater::WritePlan(Operation& operation) {
     operation.Write(kPoolsKey, PoolsRecord{restore.value.generation, plan->members});
     operation.Write(kPoolLinksKey, plan->links);
   }
-  operation.Write(kMembershipKey, Marker());
+  SF_CO_RETURN_IF_ERROR(co_await WritePlacementChange(operation));
   co_return EmptyReply();
 }
 
@@ -68,7 +69,7 @@ Task<Status> PoolUpdater::RemoveUnusedLinks() {
   next_listing_time_ = end_time + kListingPauseFactor * (end_time - start_time);
   if (usage_.links == view->pool_links) co_return Status();
   operation.Write(kPoolLinksKey, usage_.links);
-  operation.Write(kMembershipKey, Marker());
+  SF_CO_RETURN_IF_ERROR(co_await WritePlacementChange(operation));
   const Status status = (co_await operation.Commit()).status();
   if (status.ok()) spdlog::info("removed the links between pools that share no file");
   co_return IsConflict(status) ? Status() : status;

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "meta/placement/placement_changes.h"
+
 namespace stripeflow::meta {
 namespace {
 
@@ -87,7 +89,7 @@ Task<Result<EmptyReply>> UpdateWeights(ViewCache& views, Operation& operation) {
   if (std::ranges::none_of(view->servers, is_outdated)) co_return EmptyReply();
   operation.Watch(kMembershipKey, view->revision);
   operation.Write(kWeightsKey, weights);
-  operation.Write(kMembershipKey, Marker());
+  SF_CO_RETURN_IF_ERROR(co_await WritePlacementChange(operation));
   co_return EmptyReply();
 }
 

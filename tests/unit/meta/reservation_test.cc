@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "meta/placement/weights.h"
 #include "protocol/meta_create_messages.h"
 #include "protocol/meta_watermark_messages.h"
 #include "unit/meta/meta_fixture.h"
@@ -9,7 +10,9 @@ namespace {
 
 class ReservationTest : public MetaFixture {
  protected:
-  ReservationTest() { StartServers(4); }
+  static constexpr ServerId kServerCount = 8;
+
+  ReservationTest() { StartServers(kServerCount); }
 
   PrepareCreateReply Prepare(const std::string& name) {
     return *Call(PrepareCreateRequest{kRootDirectoryId, name});
@@ -17,6 +20,19 @@ class ReservationTest : public MetaFixture {
   Result<CreateReply> Commit(const std::string& name, const FileReservation& reservation) {
     return Call(CreateRequest{.path = {.path = name}, .reservation = reservation});
   }
+  void ChangeWeights() {
+    const Revision revision = GetView().revision;
+    ++weight_change_count_;
+    for (ServerId id = 0; id < kServerCount; ++id) {
+      const bool is_empty = id == weight_change_count_ % kServerCount;
+      ASSERT_EQ(GetCode(ReportFreeSpaceRequest{id, {kGiB, is_empty ? kGiB : kGiB / 8}}), 0);
+    }
+    simulator_.RunFor(2 * kWeightUpdateInterval);
+    ASSERT_GT(GetView().revision, revision);
+  }
+
+ private:
+  std::size_t weight_change_count_ = 0;
 };
 
 TEST_F(ReservationTest, AnyServiceCreatesTheFileWithItsReservedIdAndLayout) {
@@ -52,6 +68,46 @@ TEST_F(ReservationTest, AnIdBelowTheFloorIsRefused) {
   ASSERT_GT(floor, reservation.id);
   EXPECT_EQ(Commit("f", reservation).status().code(), kPreconditionError);
   EXPECT_GE(Commit("f", Prepare("f").reservation.value())->file.id, floor);
+}
+
+TEST_F(ReservationTest, ItOutlastsChangesOfTheWeights) {
+  const SetAttributesRequest narrowing{.file = kRootDirectoryId, .striping = Striping{0, 2}};
+  ASSERT_TRUE(RunTask(client_->meta.SetAttributes(narrowing, GetDeadline())).ok());
+  std::vector<FileReservation> reservations;
+  for (int index = 0; index < 4; ++index) {
+    reservations.push_back(Prepare(std::to_string(index)).reservation.value());
+    ChangeWeights();
+  }
+  for (std::size_t index = 0; index < reservations.size(); ++index) {
+    const Result<CreateReply> reply = Commit(std::to_string(index), reservations[index]);
+    ASSERT_TRUE(reply.ok()) << reply.status().message();
+    EXPECT_EQ(Encode(reply->file.layout), Encode(reservations[index].layout));
+  }
+}
+
+TEST_F(ReservationTest, AChangeOfTheWeightsHidesNoOtherChange) {
+  const std::function<int()> changes[] = {
+      [&] { return GetCode(FileIdFloorRequest{.must_be_current = true}); },
+      [&] { return GetCode(SetDrainingRequest{.server = 0, .is_draining = true}); },
+      [&] {
+        return GetCode(SetAttributesRequest{.file = kRootDirectoryId, .striping = Striping{0, 2}});
+      }};
+  for (const auto& change : changes) {
+    const FileReservation reservation = Prepare("f").reservation.value();
+    ChangeWeights();
+    ASSERT_EQ(change(), 0);
+    ChangeWeights();
+    EXPECT_EQ(Commit("f", reservation).status().code(), kPreconditionError);
+  }
+}
+
+TEST_F(ReservationTest, InvalidServersAreRefusedAfterAChangeOfTheWeights) {
+  FileReservation reservation = Prepare("f").reservation.value();
+  ChangeWeights();
+  for (const ServerId server : {reservation.layout.servers[1], kServerCount}) {
+    reservation.layout.servers[0] = server;
+    EXPECT_EQ(Commit("f", reservation).status().code(), kPreconditionError);
+  }
 }
 
 TEST_F(ReservationTest, AChangeOfTheDirectoryOutdatesIt) {
