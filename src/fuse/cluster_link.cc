@@ -23,6 +23,10 @@ ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& 
     : loop_(loop),
       timeout_(options.timeout),
       meta_(loop, network, {.secret = options.cluster_key}, options.meta_addresses),
+      lookups_(loop,
+               [this](PathReference path, TimePoint deadline) {
+                 return meta_.Call(LookupRequest{.path = std::move(path)}, deadline);
+               }),
       session_(meta_, GetOwnProcessIdentity()),
       helpers_(loop, options.shard_count - 1),
       engine_(loop, network, meta_, {.secret = options.cluster_key},
@@ -30,10 +34,6 @@ ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& 
                .read_ahead_cache_size = 64 * kMiB,
                .fence = std::move(fence)},
               &helpers_) {}
-
-Task<Result<FileInfo>> ClusterLink::LookUpFile(FileId id) {
-  return CallMeta(LookupRequest{.path = {.base = id}});
-}
 
 Task<Result<FileInfo>> ClusterLink::SetAttributes(fuse_ctx caller, SetAttributesRequest request,
                                                   std::optional<Permissions> known) {

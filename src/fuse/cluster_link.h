@@ -7,6 +7,7 @@
 #include "client/engine.h"
 #include "fuse/access/permissions.h"
 #include "fuse/mount_options.h"
+#include "fuse/names/shared_lookups.h"
 #include "meta_client/meta_session.h"
 
 namespace stripeflow::mount {
@@ -35,7 +36,10 @@ class ClusterLink {
   Task<Result<typename MetaRequest::Reply>> CallMeta(const MetaRequest& request) {
     return meta_.Call(request, GetDeadline());
   }
-  Task<Result<FileInfo>> LookUpFile(FileId id);
+  Task<Result<FileInfo>> LookUpPath(PathReference path) {
+    return lookups_.LookUp(std::move(path), GetDeadline());
+  }
+  Task<Result<FileInfo>> LookUpFile(FileId id) { return LookUpPath({.base = id}); }
   // Applies `request` if the file's current permissions allow `caller` to. Unless they have
   // changed, `known` saves their lookup.
   Task<Result<FileInfo>> SetAttributes(fuse_ctx caller, SetAttributesRequest request,
@@ -75,6 +79,7 @@ class ClusterLink {
   EventLoop& loop_;
   Duration timeout_;
   MetaClient meta_;
+  SharedLookups lookups_;
   MetaSession session_;
   internal::HelperThreads helpers_;
   ClientEngine engine_;

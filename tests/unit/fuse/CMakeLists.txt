@@ -1,1 +1,1 @@
-stripeflow_add_test(fuse sf_fuse)
+stripeflow_add_test(fuse sf_fuse sf_simulator)
