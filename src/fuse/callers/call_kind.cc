@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <cstdio>
 #include <cstdlib>
 #include <vector>
 
@@ -162,6 +163,22 @@ SystemCallInfo ClassifyOpen(std::uint64_t path_address, std::uint64_t flags) {
           .open_flags = static_cast<int>(flags)};
 }
 
+// `arguments` are those of renameat2.
+SystemCallInfo ClassifyRename(const std::array<std::uint64_t, 6>& arguments) {
+  const auto flags = static_cast<unsigned>(arguments[4]);
+  const bool has_one_base = static_cast<int>(arguments[0]) == static_cast<int>(arguments[2]);
+  return {.kind = CallKind::kRename,
+          .path_addresses = {arguments[1], arguments[3]},
+          .may_remove_file = has_one_base && (flags & ~RENAME_NOREPLACE) == 0,
+          .open_flags = flags != 0 ? O_EXCL : 0};
+}
+
+SystemCallInfo ClassifyUnlink(std::uint64_t path_address, std::uint64_t flags) {
+  return {.kind = CallKind::kNameChange,
+          .path_addresses = {path_address},
+          .may_remove_file = static_cast<int>(flags) == 0};
+}
+
 SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
   // A worker thread of io_uring has no user stack, and the other registers of its creator.
   if (call.stack_pointer == 0) return {.kind = CallKind::kOpaqueSubmit, .is_io_uring_thread = true};
@@ -216,28 +233,32 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
               .lock_address = call.arguments[2]};
 #ifdef SYS_rename
     case SYS_rename:
-      return {.kind = CallKind::kRename, .path_addresses = {call.arguments[0], call.arguments[1]}};
+      return ClassifyRename({0, call.arguments[0], 0, call.arguments[1]});
 #endif
 #ifdef SYS_renameat
     case SYS_renameat:
+      return ClassifyRename(
+          {call.arguments[0], call.arguments[1], call.arguments[2], call.arguments[3]});
 #endif
     case SYS_renameat2:
-      return {.kind = CallKind::kRename, .path_addresses = {call.arguments[1], call.arguments[3]}};
+      return ClassifyRename(call.arguments);
+    case SYS_unlinkat:
+      return ClassifyUnlink(call.arguments[1], call.arguments[2]);
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory.
     case SYS_open:
       return ClassifyOpen(call.arguments[0], call.arguments[1]);
     case SYS_creat:
       return ClassifyOpen(call.arguments[0], O_CREAT | O_WRONLY | O_TRUNC);
+    case SYS_unlink:
+      return ClassifyUnlink(call.arguments[0], 0);
     case SYS_link:
     case SYS_mkdir:
     case SYS_rmdir:
     case SYS_symlink:
-    case SYS_unlink:
 #endif
     case SYS_linkat:
     case SYS_mkdirat:
     case SYS_symlinkat:
-    case SYS_unlinkat:
       return {CallKind::kNameChange};
     case SYS_openat:
       return ClassifyOpen(call.arguments[1], call.arguments[2]);

@@ -71,9 +71,11 @@ struct SystemCallInfo {
   std::uint64_t block_list_address = 0;  // Of io_submit.
   std::uint64_t block_count = 0;
   std::uint64_t lock_address = 0;                 // Of the struct flock of fcntl.
-  std::array<std::uint64_t, 2> path_addresses{};  // Of an open, or both paths of a rename.
+  std::array<std::uint64_t, 2> path_addresses{};  // Of an open or unlink, or both of a rename.
   bool may_create_file = false;
-  int open_flags = 0;
+  // An unlink, or a rename whose paths have one base and that has no flag but RENAME_NOREPLACE.
+  bool may_remove_file = false;
+  int open_flags = 0;  // O_EXCL for RENAME_NOREPLACE.
 };
 
 // Returns the call that `thread_id` is in now.

@@ -14,14 +14,22 @@ constexpr int kMaxMissCount = 4;
 constexpr Duration kOpenLifetime = 60s;
 constexpr Duration kLookedUpOpenLifetime = 1s;
 
+// Whether the kernel may end the call for what `open` has found, without a further request.
+bool MayEndCall(const PreparedOpen& open, int refused_flags) {
+  const PrepareCreateReply& reply = open.reply;
+  return reply.file &&
+         (reply.file->type != FileType::kRegular || (open.arguments.flags & refused_flags) != 0 ||
+          (reply.directory.mode & S_ISVTX) != 0);
+}
+
 }  // namespace
 
 bool PreparedOpen::IsUsable() const {
   if (is_outdated) return false;
-  // In the other cases, the kernel may end the call before its permission check.
-  return !reply.file ||
-         (reply.file->type == FileType::kRegular &&
-          (flags & (O_EXCL | O_PATH | O_DIRECTORY)) == 0 && (reply.directory.mode & S_ISVTX) == 0);
+  if (!arguments.is_removal) return !MayEndCall(*this, O_EXCL | O_PATH | O_DIRECTORY);
+  if (!reply.file || MayEndCall(*this, 0)) return false;
+  return !target || (!target->is_outdated && !MayEndCall(*target, O_EXCL) &&
+                     (!target->reply.file || target->reply.file->id != reply.file->id));
 }
 
 void PreparedOpens::Activity::Record(pid_t thread_id, TimePoint now) {
@@ -55,7 +63,8 @@ bool PreparedOpens::HasOtherCreator(pid_t thread_id, FileId directory, TimePoint
 
 void PreparedOpens::Add(pid_t thread_id, OpenPtr open) {
   Take(thread_id);
-  opens_by_name_[{open->path.base, open->path.path}].insert(open);
+  for (OpenPtr name = open; name; name = name->target)
+    opens_by_name_[{name->path.base, name->path.path}].insert(name);
   opens_[thread_id] = std::move(open);
 }
 
@@ -67,11 +76,12 @@ PreparedOpens::OpenPtr PreparedOpens::Find(pid_t thread_id) const {
 PreparedOpens::OpenPtr PreparedOpens::Take(pid_t thread_id) {
   const auto entry = opens_.extract(thread_id);
   if (entry.empty()) return nullptr;
-  const OpenPtr& open = entry.mapped();
-  const auto named = opens_by_name_.find({open->path.base, open->path.path});
-  named->second.erase(open);
-  if (named->second.empty()) opens_by_name_.erase(named);
-  return open;
+  for (OpenPtr name = entry.mapped(); name; name = name->target) {
+    const auto named = opens_by_name_.find({name->path.base, name->path.path});
+    named->second.erase(name);
+    if (named->second.empty()) opens_by_name_.erase(named);
+  }
+  return entry.mapped();
 }
 
 std::vector<PreparedOpens::OpenPtr> PreparedOpens::ListByName(const PathReference& path) const {
@@ -87,6 +97,8 @@ void PreparedOpens::MarkOutdated(const PathReference& path) {
 void PreparedOpens::ShareResult(const PreparedOpen& open) {
   for (const OpenPtr& other : ListByName(open.path)) {
     if (other->is_fetching || other->is_looked_up || other->start_time >= open.start_time) continue;
+    // The two results of a rename must stay as IsUsable has seen them.
+    if (other->arguments.is_removal) continue;
     other->reply = open.reply;
     other->start_time = open.start_time;
     other->is_outdated = false;

@@ -16,17 +16,27 @@
 
 namespace stripeflow::mount {
 
-// What the requests of one open with O_CREAT need while the kernel holds the directory's lock.
+// Of an open with O_CREAT, or of a *removal*: an unlink or a rename.
+struct PathCallArguments {
+  bool operator==(const PathCallArguments&) const = default;
+
+  std::string path;
+  std::string target_path;  // Of a rename.
+  int flags = O_WRONLY;     // As in SystemCallInfo.
+  bool is_removal = false;
+};
+
+// What the requests of one such call need while the kernel holds the directory's lock.
 struct PreparedOpen {
   // Whether `reply` may answer later requests. It may be outdated, so the call must be unable to
   // return without a commit or without VerifyOpenedName.
   bool IsUsable() const;
 
   PathReference path;
-  std::string argument_path;     // Of the system call.
-  std::optional<Caller> caller;  // Unset if the system call has not been inspected.
+  PathCallArguments arguments;
+  std::shared_ptr<PreparedOpen> target;  // The second name of a rename.
+  std::optional<Caller> caller;          // Unset if the system call has not been inspected.
   JobSettings job;
-  int flags = O_WRONLY;  // Of open(2).
   // Of the inspection, or of the lookup.
   TimePoint check_time;
   // `reply` is from a request that was sent at `start_time`.
@@ -38,8 +48,8 @@ struct PreparedOpen {
   bool is_looked_up = false;
 };
 
-// The opens with O_CREAT that are in progress, and the names whose creates await their commits. See
-// fuse/operations/create_operations.h. Only the namespace shard may access it.
+// The opens with O_CREAT and the removals that are in progress, and the names whose creates await
+// their commits. See fuse/operations/create_operations.h. Only the namespace shard may access it.
 class PreparedOpens {
  public:
   using OpenPtr = std::shared_ptr<PreparedOpen>;

@@ -21,25 +21,27 @@ using OpenPtr = PreparedOpens::OpenPtr;
 constexpr Duration kCallPollInterval = 20us;
 constexpr int kMaxCallPollCount = 200;
 
-struct OpenArguments {
-  std::filesystem::path path;
-  int flags = 0;
-};
-
-// Returns an empty path unless the thread is in an open with O_CREAT.
-OpenArguments ReadOpenArguments(pid_t thread_id) {
+// Returns an empty path unless the thread is in an open with O_CREAT or in a removal.
+PathCallArguments ReadCallArguments(pid_t thread_id) {
   SystemCallInfo call = ReadSystemCall(thread_id);
   for (int count = 0; call.kind == CallKind::kRunning && count < kMaxCallPollCount; ++count) {
     std::this_thread::sleep_for(kCallPollInterval);
     call = ReadSystemCall(thread_id);
   }
-  if (!call.may_create_file) return {};
-  return {ReadPath(thread_id, call.path_addresses[0]), call.open_flags};
+  if (call.may_create_file)
+    return {.path = ReadPath(thread_id, call.path_addresses[0]), .flags = call.open_flags};
+  if (!call.may_remove_file) return {};
+  PathCallArguments arguments{.path = ReadPath(thread_id, call.path_addresses[0]),
+                              .flags = O_WRONLY | call.open_flags,
+                              .is_removal = true};
+  if (call.kind != CallKind::kRename) return arguments;
+  arguments.target_path = ReadPath(thread_id, call.path_addresses[1]);
+  return arguments.target_path.empty() ? PathCallArguments() : arguments;
 }
 
-Task<OpenArguments> FetchOpenArguments(Shard& shard, pid_t thread_id) {
+Task<PathCallArguments> FetchArguments(Shard& shard, pid_t thread_id) {
   return RunOnExecutor(shard.loop(), shard.job_executor(),
-                       [thread_id] { return ReadOpenArguments(thread_id); });
+                       [thread_id] { return ReadCallArguments(thread_id); });
 }
 
 // Whether `path` ends in a name that it has only once, in a directory called `directory_name` or in
@@ -96,44 +98,57 @@ Task<Status> FetchName(Shard& shard, OpenPtr open) {
   if (reply.ok()) {
     open->reply = std::move(*reply);
     open->backing_id = nullptr;
-    if (open->reply.reservation && NeedsBackingFile(open->flags))
+    if (open->reply.reservation && NeedsBackingFile(open->arguments.flags))
       open->backing_id = co_await RegisterBackingFile(shard, open->reply.reservation->id);
   }
   status = reply.status();
   co_return status;
 }
 
-// Returns the open that `thread_id` is in, if that has still to look up a name in `directory`. It
-// may be from an earlier call with the same path, whose walk has left the directory by a symlink.
+// Returns the removal in `directory` that `thread_id` is in, or the open that has still to look up
+// a name there. It may be from an earlier call with the same path, whose walk has left the
+// directory by a symlink.
 Task<OpenPtr> FindCurrentOpen(Shard& shard, pid_t thread_id, FileId directory) {
   PreparedOpens& opens = shard.prepared_opens();
   const OpenPtr open = opens.Find(thread_id);
-  if (!open || open->is_looked_up || open->path.base != directory) co_return nullptr;
-  const OpenArguments arguments = co_await FetchOpenArguments(shard, thread_id);
-  if (arguments.path.native() != open->argument_path || arguments.flags != open->flags) {
+  if (!open || open->path.base != directory) co_return nullptr;
+  if (open->is_looked_up && !open->arguments.is_removal) co_return nullptr;
+  const PathCallArguments arguments = co_await FetchArguments(shard, thread_id);
+  if (arguments != open->arguments) {
     opens.Take(thread_id);
     co_return nullptr;
   }
-  while (open->is_fetching) co_await opens.changed().Wait();
+  while (open->is_fetching || (open->target && open->target->is_fetching))
+    co_await opens.changed().Wait();
   co_return open;
 }
 
-// Returns null unless the caller is in an open with O_CREAT of a name in `directory`.
+// Returns null unless the caller is in an open with O_CREAT or a removal, with names in
+// `directory`.
 Task<OpenPtr> InspectCaller(Shard& shard, const Request& request, FileId directory,
                             const std::string& name) {
   const auto inspect = [&jobs = shard.mount().jobs(), caller = request.caller(), directory,
                         directory_name = name.empty() ? FindDirectoryName(shard, directory) : name,
                         may_be_base = name.empty(), now = shard.loop().Now()]() -> OpenPtr {
-    const auto [path, flags] = ReadOpenArguments(caller.pid);
+    const PathCallArguments arguments = ReadCallArguments(caller.pid);
+    const std::filesystem::path path = arguments.path;
     if (!IsPathInDirectory(path, directory_name, may_be_base)) return nullptr;
-    Result<JobSettings> job = jobs.FindJobs(caller);
-    if (!job.ok()) return nullptr;
-    return std::make_shared<PreparedOpen>(PreparedOpen{.path = {directory, path.filename()},
-                                                       .argument_path = path,
-                                                       .caller = DescribeCaller(caller),
-                                                       .job = std::move(*job),
-                                                       .flags = flags,
-                                                       .check_time = now});
+    PreparedOpen open{
+        .path = {directory, path.filename()}, .arguments = arguments, .check_time = now};
+    if (const std::filesystem::path target = arguments.target_path; !target.empty()) {
+      if (target.parent_path() != path.parent_path() ||
+          !IsPathInDirectory(target, directory_name, may_be_base)) {
+        return nullptr;
+      }
+      open.target = std::make_shared<PreparedOpen>(
+          PreparedOpen{.path = {directory, target.filename()}, .arguments = arguments});
+    } else if (!arguments.is_removal) {
+      Result<JobSettings> job = jobs.FindJobs(caller);
+      if (!job.ok()) return nullptr;
+      open.job = std::move(*job);
+    }
+    open.caller = DescribeCaller(caller);
+    return std::make_shared<PreparedOpen>(std::move(open));
   };
   return RunOnExecutor(shard.loop(), shard.job_executor(), inspect);
 }
@@ -234,9 +249,13 @@ Task<std::optional<FileInfo>> PrepareOpenIn(Shard& shard, const Request& request
       opens.RecordMiss(thread_id, directory);
       co_return std::nullopt;
     }
-    open->is_outdated = opens.IsCommitPending(open->path);
     opens.Add(thread_id, open);
-    std::ignore = co_await FetchName(shard, open);
+    std::vector<Task<Status>> fetches;
+    for (OpenPtr entry = open; entry; entry = entry->target) {
+      entry->is_outdated = opens.IsCommitPending(entry->path);
+      fetches.push_back(FetchName(shard, entry));
+    }
+    co_await WhenAll(std::move(fetches));
   }
   if (open->reply.directory.id == directory && WillLookUp(shard, *open))
     co_return open->reply.directory;
@@ -244,17 +263,36 @@ Task<std::optional<FileInfo>> PrepareOpenIn(Shard& shard, const Request& request
   co_return std::nullopt;
 }
 
+// Returns the part of `removal` that answers a lookup of `name`, or null. A usable source commits
+// the mount to its target's result too.
+OpenPtr SelectRemovalAnswer(const OpenPtr& removal, const std::string& name) {
+  if (!removal->is_looked_up)
+    return removal->path.path == name && removal->IsUsable() ? removal : nullptr;
+  const OpenPtr& target = removal->target;
+  return target && target->path.path == name ? target : nullptr;
+}
+
 Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathReference path,
                                    TimePoint& start_time) {
   PreparedOpens& opens = shard.prepared_opens();
   const pid_t thread_id = request.caller().pid;
   OpenPtr open = co_await FindCurrentOpen(shard, thread_id, path.base);
+  NamespaceHints& hints = shard.mount().hints();
+  hints.SetUnverifiedName(thread_id, std::nullopt);
+  if (open && open->arguments.is_removal) {
+    const OpenPtr answer = SelectRemovalAnswer(open, path.path);
+    if (answer && MayDeferCommit(shard, thread_id)) {
+      answer->is_looked_up = true;
+      open->check_time = shard.loop().Now();
+      start_time = answer->start_time;
+      co_return GetLookupResult(*answer);
+    }
+    open = nullptr;
+  }
   if (open && open->path.path != path.path) open = nullptr;
   opens.Take(thread_id);
   // ENOENT would make the kernel drop the name of the file that it is opening.
   while (opens.IsCommitPending(path)) co_await opens.changed().Wait();
-  NamespaceHints& hints = shard.mount().hints();
-  hints.SetUnverifiedName(thread_id, std::nullopt);
   if (open && open->IsUsable() && MayDeferCommit(shard, thread_id)) {
     if (const std::optional<FileInfo>& file = open->reply.file) {
       opens.ShareResult(*open);
@@ -269,8 +307,7 @@ Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathRef
     start_time = shard.loop().Now();
     if (!MayDeferCommit(shard, thread_id) ||
         !opens.HasOtherCreator(thread_id, path.base, start_time)) {
-      const LookupRequest lookup{.path = std::move(path)};
-      co_return co_await shard.link().CallMeta(lookup);
+      co_return co_await shard.link().LookUpPath(std::move(path));
     }
     open = std::make_shared<PreparedOpen>(PreparedOpen{.path = std::move(path)});
     SF_CO_RETURN_IF_ERROR(co_await FetchName(shard, open));
@@ -312,8 +349,8 @@ Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, m
   const OpenPtr open = opens.Take(caller.pid);
   opens.MarkOutdated(path);
   opens.RecordCreate(caller.pid, path.base, shard.loop().Now());
-  const bool is_deferred = open && open->is_looked_up && HaveEqualFields(open->path, path) &&
-                           MayDeferCommit(shard, caller.pid);
+  const bool is_deferred = open && open->is_looked_up && !open->arguments.is_removal &&
+                           HaveEqualFields(open->path, path) && MayDeferCommit(shard, caller.pid);
   shard.mount().retries().EndOpenRetry(caller.pid);
   if (is_deferred) {
     if (!open->caller) {
@@ -332,6 +369,18 @@ Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, m
   creation->outcome = info;
   owner.Submit(std::move(request), OpenCreated, NewFile{info, flags, job, start_time, creation});
   co_return Status();
+}
+
+std::optional<PreparedVersions> TakePreparedRemoval(Shard& shard, pid_t thread_id,
+                                                    const PathReference& path) {
+  const OpenPtr removal = shard.prepared_opens().Take(thread_id);
+  if (!removal || !removal->arguments.is_removal || !HaveEqualFields(removal->path, path))
+    return std::nullopt;
+  const OpenPtr& target = removal->target;
+  if (!removal->is_looked_up || (target && !target->is_looked_up)) return std::nullopt;
+  PreparedVersions versions{.source = GetEntryVersion(*removal->reply.file)};
+  if (target && target->reply.file) versions.target = GetEntryVersion(*target->reply.file);
+  return versions;
 }
 
 Task<> WaitForCommits(Shard& shard, FileId directory) {

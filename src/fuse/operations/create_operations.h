@@ -16,7 +16,13 @@
 //
 // Without step 1, the lookup reserves the id. If step 1 finds a file, that answers the lookup, and
 // the getattr request verifies the name. See specs/deferred_create.pml, specs/verified_open.pml and
-// journal/parallel-creates.md. Except for the last two, these functions run on the namespace shard.
+// journal/parallel-creates.md.
+//
+// Step 1 also finds the names of an unlink, or of a rename within the directory. They answer the
+// lookups if the kernel will then send the change, whose commit compares them. See
+// specs/prepared_removal.pml.
+//
+// Except for the last two, these functions run on the namespace shard.
 namespace stripeflow::mount {
 
 // Await it before the reply to a getattr request for `directory`. If the caller is about to open a
@@ -31,6 +37,17 @@ Task<Result<FileInfo>> LookUpName(Shard& shard, const Request& request, PathRefe
 // Serves a create request. Returns EEXIST if it finds the name before its reply.
 Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, mode_t mode,
                            int flags);
+
+struct PreparedVersions {
+  EntryVersion source;
+  EntryVersion target;
+};
+
+// Call it for each unlink or rename of `path`. Returns the results of step 1, if they have answered
+// the kernel's lookups. If one is outdated, the request must fail with ESTALE, on which the kernel
+// repeats the call.
+std::optional<PreparedVersions> TakePreparedRemoval(Shard& shard, pid_t thread_id,
+                                                    const PathReference& path);
 
 // Waits for the commits of the creates in `directory` that have their replies now.
 Task<> WaitForCommits(Shard& shard, FileId directory);

@@ -7,6 +7,7 @@
 #include "fuse/callers/caller.h"
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/create_operations.h"
 #include "fuse/operations/listing_prefetch.h"
 #include "fuse/operations/orphan_operations.h"
 #include "fuse/operations/quota_operations.h"
@@ -39,12 +40,35 @@ void ForbidInterruption(Request& request) {
   request.SetInterruptPolicy(InterruptPolicy::kFatalSignal);
 }
 
+FileId GetUnlinkedFile(const RemoveRequest& request) { return request.expected.file; }
+FileId GetUnlinkedFile(const RenameRequest& request) { return request.expected_target.file; }
+
+// For the versions of TakePreparedRemoval.
+template <typename MetaRequest>
+Task<Result<RemoveReply>> SendPrepared(ClusterLink& link, MetaRequest request,
+                                       std::atomic<FileId>& unlinked_file) {
+  unlinked_file = GetUnlinkedFile(request);
+  Result<RemoveReply> reply = co_await link.CallMeta(request);
+  if (reply.status().code() == kPreconditionError)
+    co_return Status(ESTALE, reply.status().message());
+  co_return reply;
+}
+
+Task<Result<RemoveReply>> SendUnprepared(ClusterLink& link, RemoveRequest request,
+                                         std::atomic<FileId>& unlinked_file) {
+  return link.meta().Remove(std::move(request), link.GetDeadline(), &unlinked_file);
+}
+
+Task<Result<RemoveReply>> SendUnprepared(ClusterLink& link, RenameRequest request,
+                                         std::atomic<FileId>& unlinked_file) {
+  return link.meta().Rename(std::move(request), link.GetDeadline(), &unlinked_file);
+}
+
 // Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
 // first, so that opening a file needs no call to the metadata service. Returns that file, or 0.
 template <typename MetaRequest>
-Task<Result<FileId>> RemoveName(
-    Shard& shard, RemovalTable::Removal& removal, MetaRequest request,
-    Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest, TimePoint, std::atomic<FileId>*)) {
+Task<Result<FileId>> RemoveName(Shard& shard, RemovalTable::Removal& removal, MetaRequest request,
+                                bool is_prepared) {
   ClusterLink& link = shard.link();
   Orphan orphan{.pin = link.PinSession()};
   SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
@@ -60,8 +84,9 @@ Task<Result<FileId>> RemoveName(
     Shard& owner = shard.mount().GetShard(id);
     owner.Post([&owner, adopt, id, orphan] { adopt(owner, id, orphan); });
   });
-  const Result<RemoveReply> reply =
-      co_await (link.meta().*send)(request, link.GetDeadline(), &removal.file);
+  Task<Result<RemoveReply>> call = is_prepared ? SendPrepared(link, request, removal.file)
+                                               : SendUnprepared(link, request, removal.file);
+  const Result<RemoveReply> reply = co_await call;
   if (const FileId id = removal.file; reply.ok() && id != 0 && reply->removed_file == 0) {
     Shard& owner = shard.mount().GetShard(id);
     owner.Post([&owner, id] {
@@ -71,7 +96,7 @@ Task<Result<FileId>> RemoveName(
   if (reply.status().code() != ETIMEDOUT) orphan_id = reply.ok() ? reply->removed_file : 0;
   if (reply.status().code() == kSessionLostError) {
     link.session().MarkLost(orphan.session);
-    co_return co_await RemoveName(shard, removal, request, send);
+    co_return co_await RemoveName(shard, removal, request, is_prepared);
   }
   SF_CO_RETURN_IF_ERROR(reply);
   SaveDirectory(shard, reply->directory, start_time);
@@ -106,7 +131,7 @@ Task<Status> SendDirectoryRemoval(Shard& shard, RemoveRequest remove) {
 Task<Status> SendRemoval(Shard& shard, RemoveRequest remove) {
   if (remove.is_directory) co_return co_await SendDirectoryRemoval(shard, remove);
   RemovalTable::Removal removal;
-  co_return (co_await RemoveName(shard, removal, remove, &MetaClient::Remove)).status();
+  co_return (co_await RemoveName(shard, removal, remove, /*is_prepared=*/false)).status();
 }
 
 }  // namespace
@@ -185,13 +210,15 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
   hints.ForgetDirectory(path.base);
   RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
   remove.expected = hints.TakeLookup(request.caller().pid, remove.path).value_or(EntryVersion());
+  const auto prepared = TakePreparedRemoval(shard, request.caller().pid, remove.path);
+  if (prepared) remove.expected = prepared->source;
   hints.ForgetLookup(request.caller().pid);
   AdvanceListingByRemoval(shard, request.caller().pid, remove.path.base, remove.expected.file);
   ForbidInterruption(request);
   const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, remove.path);
   const ScopeExit mark_outdated([&] { shard.prepared_opens().MarkOutdated(remove.path); });
   SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
-                         co_await RemoveName(shard, *removal, remove, &MetaClient::Remove));
+                         co_await RemoveName(shard, *removal, remove, prepared.has_value()));
   hints.RecordRemoval(request.caller().pid, remove.path.base, shard.loop().Now());
   ReplyToRemoval(shard, request, removal, removed_id);
   co_return Status();
@@ -248,10 +275,12 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
   const EntryVersion source_version =
       shard.mount().hints().TakeLookup(request.caller().pid, source).value_or(EntryVersion());
   shard.mount().hints().ForgetLookup(request.caller().pid);
+  const auto prepared = TakePreparedRemoval(shard, request.caller().pid, source);
   const RenameRequest rename{.source = std::move(source),
                              .target = std::move(target),
                              .allows_replace = flags == 0,
-                             .expected_source = source_version,
+                             .expected_source = prepared ? prepared->source : source_version,
+                             .expected_target = prepared ? prepared->target : EntryVersion(),
                              .caller = DescribeCaller(request.caller())};
   ForbidInterruption(request);
   const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, rename.target);
@@ -260,7 +289,7 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
     shard.prepared_opens().MarkOutdated(rename.target);
   });
   SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
-                         co_await RemoveName(shard, *removal, rename, &MetaClient::Rename));
+                         co_await RemoveName(shard, *removal, rename, prepared.has_value()));
   if (request.caller().pid == 0) {
     shard.mount().hints().aliases().RecordHiddenRename(rename.target, shard.loop().Now());
   }
