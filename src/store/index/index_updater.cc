@@ -82,7 +82,8 @@ IndexChanges IndexUpdater::FinishUpdate() {
     files_.clear();
     cached_size_ = 0;
   }
-  changes_.needs_purge = first_purge_file_.has_value() || swept_file_ < watermark_;
+  changes_.needs_purge =
+      !has_loaded_purge_files_ || !purge_files_.empty() || swept_file_ < watermark_;
   return std::exchange(changes_, {});
 }
 
@@ -313,7 +314,7 @@ Status IndexUpdater::ApplyRecord(const UpdateFile& record, const DataAddress& /*
   file.entry.state.Merge(record.update);
   if (file.entry.state.is_deleted) {
     Save(MakeKey(KeySpace::kPurge, record.file), MakeKey(KeySpace::kRecord, record.file));
-    first_purge_file_ = std::min(record.file, first_purge_file_.value_or(record.file));
+    purge_files_.insert(record.file);
   }
   return {};
 }
@@ -360,7 +361,18 @@ Status IndexUpdater::RemoveGroup(FileId file, GroupId group) {
 }
 
 Result<IndexChanges> IndexUpdater::Purge(std::size_t limit) {
-  return RunUpdate([&] { return first_purge_file_ ? PurgeFiles(limit) : SweepTombstones(limit); });
+  return RunUpdate([&]() -> Status {
+    if (!std::exchange(has_loaded_purge_files_, true)) SF_RETURN_IF_ERROR(LoadPurgeFiles());
+    return purge_files_.empty() ? SweepTombstones(limit) : PurgeFiles(limit);
+  });
+}
+
+Status IndexUpdater::LoadPurgeFiles() {
+  const std::string prefix = MakeKey(KeySpace::kPurge);
+  return snapshot_->Scan(prefix, GetPrefixEnd(prefix), [&](std::string_view key, std::string_view) {
+    purge_files_.insert(ParseFirstKeyPart(key));
+    return true;
+  });
 }
 
 Status IndexUpdater::SweepTombstones(std::size_t limit) {
@@ -382,17 +394,11 @@ Status IndexUpdater::SweepTombstones(std::size_t limit) {
 }
 
 Status IndexUpdater::PurgeFiles(std::size_t limit) {
-  while (first_purge_file_ && limit > 0) {
-    const std::string begin = MakeKey(KeySpace::kPurge, *std::exchange(first_purge_file_, {}));
-    std::string start_key;
-    SF_RETURN_IF_ERROR(ScanValues<std::string>(*snapshot_, begin,
-                                               GetPrefixEnd(MakeKey(KeySpace::kPurge)),
-                                               [&](std::string_view key, std::string value) {
-                                                 first_purge_file_ = ParseFirstKeyPart(key);
-                                                 start_key = std::move(value);
-                                                 return false;
-                                               }));
-    if (first_purge_file_) SF_RETURN_IF_ERROR(PurgeFile(*first_purge_file_, start_key, limit));
+  while (!purge_files_.empty() && limit > 0) {
+    const FileId file = *purge_files_.begin();
+    SF_ASSIGN_OR_RETURN(const auto start_key, Load<std::string>(MakeKey(KeySpace::kPurge, file)));
+    SF_RETURN_IF_ERROR(
+        PurgeFile(file, start_key.value_or(MakeKey(KeySpace::kRecord, file)), limit));
   }
   return {};
 }
@@ -418,7 +424,7 @@ Status IndexUpdater::PurgeFile(FileId file, const std::string& start_key, std::s
     Save(MakeKey(KeySpace::kPurge, file), *next_key);
   } else {
     writes_[MakeKey(KeySpace::kPurge, file)].reset();
-    first_purge_file_ = file != UINT64_MAX ? std::optional(file + 1) : std::nullopt;
+    purge_files_.erase(file);
     limit -= std::min<std::size_t>(limit, 1);
   }
   return release;

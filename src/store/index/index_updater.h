@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -84,6 +85,7 @@ class IndexUpdater {
   void RemoveFragment(FileId file, const StoredFragment& stored);
   Status RemoveGroup(FileId file, GroupId group);
 
+  Status LoadPurgeFiles();
   Status SweepTombstones(std::size_t limit);
   Status PurgeFiles(std::size_t limit);
   // Decrements `limit` by the number of removed records.
@@ -99,8 +101,10 @@ class IndexUpdater {
   std::unordered_map<FileId, CachedFile> files_;
   std::size_t cached_size_ = 0;
   RecentKeys recent_keys_;
-  // No smaller file awaits a purge; nullopt if none does.
-  std::optional<FileId> first_purge_file_ = 0;
+  // The files in KeySpace::kPurge. A search there would step over the deleted key of every file
+  // that was purged since the last compaction, so it is scanned only once.
+  std::set<FileId> purge_files_;
+  bool has_loaded_purge_files_ = false;
 
   FileId watermark_ = 0;
   // No smaller file has a tombstone.

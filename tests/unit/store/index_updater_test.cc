@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <set>
 
 #include "simulator/simulated_index.h"
 #include "support/test_helpers.h"
@@ -42,6 +43,43 @@ class RefusingIndex final : public Index {
 
   Index& index_;
   simulator::Random& random_;
+};
+
+// Counts the deleted keys within the ranges of its scans, which RocksDB may have to step over.
+class TombstoneCountingIndex final : public Index {
+ public:
+  explicit TombstoneCountingIndex(Index& index) : index_(index) {}
+
+  std::size_t scanned_tombstone_count() const { return scanned_tombstone_count_; }
+
+  std::unique_ptr<IndexSnapshot> TakeSnapshot() override {
+    return std::make_unique<Snapshot>(*this);
+  }
+  Status Write(const IndexBatch& batch) override {
+    for (const auto& [key, value] : batch) {
+      if (!value) tombstones_.insert(key);
+    }
+    return index_.Write(batch);
+  }
+  Status Flush() override { return index_.Flush(); }
+
+ private:
+  struct Snapshot final : IndexSnapshot {
+    explicit Snapshot(TombstoneCountingIndex& index) : owner(index) {}
+    Result<std::optional<std::string>> Get(std::string_view key) override {
+      return owner.index_.TakeSnapshot()->Get(key);
+    }
+    Status Scan(std::string_view begin, std::string_view end, const Visitor& visitor) override {
+      owner.scanned_tombstone_count_ +=
+          std::distance(owner.tombstones_.lower_bound(begin), owner.tombstones_.lower_bound(end));
+      return owner.index_.TakeSnapshot()->Scan(begin, end, visitor);
+    }
+    TombstoneCountingIndex& owner;
+  };
+
+  Index& index_;
+  std::set<std::string, std::less<>> tombstones_;
+  std::size_t scanned_tombstone_count_ = 0;
 };
 
 class IndexUpdaterTest : public testing::Test {
@@ -115,6 +153,21 @@ TEST_F(IndexUpdaterTest, ApplyContinuesWhereTryApplyWouldHaveBlocked) {
   }
   EXPECT_GT(continued_count, 0);
   EXPECT_LT(continued_count, kStepCount);
+}
+
+TEST_F(IndexUpdaterTest, PurgeDoesNotScanTheTombstonesOfEarlierFiles) {
+  const simulator::DriveOptions options;
+  simulator::IndexContents contents;
+  simulator::SimulatedIndex files(contents, options, random_);
+  TombstoneCountingIndex index(files);
+  IndexUpdater updater(index, {});
+  constexpr FileId kFileCount = 200;
+  for (FileId file = kFileCount; file > 0; --file) {
+    ASSERT_TRUE(test::GetValue(updater.ApplyUnlogged(MakeDeletion(file), 1)).needs_purge);
+    ASSERT_FALSE(test::GetValue(updater.Purge(/*limit=*/16)).needs_purge);
+    ASSERT_FALSE(contents.entries.contains(MakeKey(KeySpace::kPurge, file)));
+  }
+  EXPECT_LE(index.scanned_tombstone_count(), kFileCount);
 }
 
 }  // namespace
