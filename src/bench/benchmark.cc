@@ -6,6 +6,8 @@
 #include "bench/checkpoint_directory.h"
 #include "config/client_config.h"
 #include "config/units.h"
+#include "tools/file_tree.h"
+#include "tools/parallel.h"
 
 namespace stripeflow {
 namespace {
@@ -185,12 +187,11 @@ Status Benchmark::DropCachedPages() const {
   const std::uint64_t first_index = file_count * options_.host_index / options_.host_count;
   const std::uint64_t end_index =
       DivideRoundingUp(file_count * (options_.host_index + 1), options_.host_count);
-  for (std::uint64_t index = first_index; index < end_index; ++index) {
-    const auto file =
-        directory.file_system().Open(directory.GetFilePath(checkpoint_.GetFileName(index)), {});
-    if (file.ok()) (*file)->DropCache();
-  }
-  return {};
+  return RunInParallel(end_index - first_index, kMetadataConcurrency, [&](std::size_t index) {
+    const std::string path = directory.GetFilePath(checkpoint_.GetFileName(first_index + index));
+    if (const auto file = directory.file_system().Open(path, {}); file.ok()) (*file)->DropCache();
+    return Status();
+  });
 }
 
 }  // namespace stripeflow
