@@ -16,4 +16,7 @@ If that was the delegate's, and the load preceded the group, the cache lacked th
 
 **Cost.** If a write to the file has failed within the last seconds and its delegate is silent, reads of uncached ranges of that shard wait for the delegate or its failover. Other calls are unaffected.
 
-**Test.** `RebuiltShardTest.ReadBesideASilentDelegateDoesNotHideAnUnfinishedWrite` read zeros before the fix. `specs/partial_listing.pml` has three weakened variants.
+**The first fix was incomplete.** With the delegate's lease ended and another domain silent, the load waited for the latter and returned its first round, past the new check and that for freed groups.
+An independent model-run test read zeros from real processes in 6 of 8 rounds. Every listing that leaves a server out now takes the second round.
+
+**Tests.** Both cases of `PartialListingTest` read zeros before their fix. `specs/partial_listing.pml` has three weakened variants.

@@ -71,49 +71,6 @@ TEST_F(RebuiltShardTest, PausedServerDelaysOnlyTheReadsThatItAnswers) {
   }
 }
 
-// Until the write has a group, only its delegate describes it.
-TEST_F(RebuiltShardTest, ReadBesideASilentDelegateDoesNotHideAnUnfinishedWrite) {
-  config_.lease_duration = 10s;
-  Start(/*rebuild_delay=*/0s);
-  const ServerId home = scenario_->GetHome(*file_, 0).id();
-  GetServer(home).CutPower();
-  WaitForRebuild(home);
-  const ServerId owner = GetShard(home).acting_owner;
-  const std::uint64_t other_unit = scenario_->GetHome(*file_, kStripeSize).id() == owner ? 2 : 1;
-  const ServerId other_home = scenario_->GetHome(*file_, other_unit * kStripeSize).id();
-  int paused_count = 0;
-  for (std::uint64_t round = 1; round <= 8; ++round) {
-    const Extent unit = {round * 1024 * config_.server_count * kStripeSize, kStripeSize};
-    const Extent other = {unit.offset + other_unit * kStripeSize, kStripeSize};
-    SF_EXPECT_OK(scenario_->Run(scenario_->client().Extend(*file_, other.end(), kLongTimeout)));
-    scenario_->GetSize(*file_, 1);
-    std::vector<std::uint64_t> used_bytes;
-    for (const auto& server : scenario_->servers())
-      used_bytes.push_back(server->GetStatus().space.used_bytes);
-    scenario_->fabric().Partition(scenario_->clients()[0]->host(), GetServer(other_home).host());
-    const auto write = scenario_->Start(scenario_->client().Write(*file_, {unit, other}, 1min));
-    scenario_->RunFor(300ms);
-    // These holes evict the write's location from the acting owner's cache.
-    for (std::uint64_t index = 0; index < 100; ++index)
-      scenario_->Read(*file_, {(100 + 4 * index) * config_.server_count * kStripeSize, 1}, 1);
-    for (const auto& server : scenario_->servers()) {
-      const bool is_delegate = server->GetStatus().space.used_bytes > used_bytes[server->id()];
-      if (!is_delegate || server->id() == owner) continue;
-      server->SetPaused(true);
-      ++paused_count;
-    }
-    const auto read = scenario_->Start(scenario_->client(1).Read(*file_, {unit}, 1min), 1);
-    scenario_->RunFor(2s);
-    for (const auto& server : scenario_->servers()) server->SetPaused(false);
-    scenario_->fabric().HealAll();
-    SF_EXPECT_OK(scenario_->Wait(write));
-    SF_EXPECT_OK(scenario_->Wait(read));
-    EXPECT_NE(scenario_->Read(*file_, unit, 1), ByteVector(kStripeSize));
-    scenario_->RunFor(30s);
-  }
-  EXPECT_GT(paused_count, 0);
-}
-
 TEST_F(RebuiltShardTest, HostOfARemovedServerCanBeRenamed) {
   config_.domain_count = 1;
   Start(kNeverRebuilds);

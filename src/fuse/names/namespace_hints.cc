@@ -43,7 +43,10 @@ void NamespaceHints::SaveLookup(pid_t thread_id, const PathReference& path, cons
   RefreshDirectory(file, start_time);
   SavedLookup& lookup = lookups_[thread_id];
   // All threads outside the mount's PID namespace have the id 0.
-  lookup = {.last = {path, GetEntryVersion(file)}, .previous = lookup.FindRenameSource(path), .save_time = now, .may_be_rename_source = thread_id != 0};
+  lookup = {.last = {path, GetEntryVersion(file)},
+            .previous = lookup.FindRenameSource(path),
+            .save_time = now,
+            .may_be_rename_source = thread_id != 0};
   const auto found = directories_.find(path.base);
   if (found == directories_.end()) return;
   SavedDirectory& saved = found->second;
@@ -67,7 +70,8 @@ std::optional<std::string> NamespaceHints::FindNameBeforeRename(pid_t thread_id,
   const auto found = lookups_.find(thread_id);
   if (found == lookups_.end()) return std::nullopt;
   const std::optional<FoundName> source = found->second.FindRenameSource(path);
-  const bool is_renamed = source && source->version.file == file.id && source->version.entry_revision != file.entry_revision;
+  const bool is_renamed = source && source->version.file == file.id &&
+                          source->version.entry_revision != file.entry_revision;
   return is_renamed ? std::optional(source->path.path) : std::nullopt;
 }
 

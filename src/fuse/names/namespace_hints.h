@@ -43,7 +43,8 @@ class NamespaceHints {
                   TimePoint start_time, TimePoint now);
   // What the last lookup of `thread_id` found, if it was of `path`. It may be outdated.
   std::optional<EntryVersion> TakeLookup(pid_t thread_id, const PathReference& path);
-  // The other name, if any, under which `thread_id` found `file` before a rename, in its last lookup that was not of `path`.
+  // The other name, if any, under which `thread_id` found `file` before a rename, in its last
+  // lookup that was not of `path`.
   std::optional<std::string> FindNameBeforeRename(pid_t thread_id, const PathReference& path,
                                                   const FileInfo& file) const;
   // Call it for a request or a reply that cannot occur between the two lookups of a rename.

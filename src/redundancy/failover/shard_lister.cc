@@ -93,18 +93,21 @@ Task<Result<MergedListing>> ShardLister::ListAvailable(const Layout& layout, Sha
   const ServerInfo* self = peers_.view().FindServer(shard_);
   if (self == nullptr || !self->shard.is_rebuilt) co_return co_await List(layout, query);
   const Semaphore::Permit permit = co_await permits_.Acquire();
-  std::set<ServerId> skipped_servers;
+  std::set<ServerId> expired_servers;
   for (const ServerId id : layout.servers) {
     const ServerInfo* server = peers_.view().FindServer(id);
     if (id != shard_ && server != nullptr && server->expired_revision != 0)
-      skipped_servers.insert(id);
+      expired_servers.insert(id);
   }
-  SF_CO_ASSIGN_OR_RETURN(const auto first, StartCollection(layout, query, skipped_servers));
-  skipped_servers.merge(co_await WaitForResponsiveServers(*first));
+  SF_CO_ASSIGN_OR_RETURN(const auto first, StartCollection(layout, query, expired_servers));
+  std::set<ServerId> skipped_servers = co_await WaitForResponsiveServers(*first);
+  skipped_servers.insert(expired_servers.begin(), expired_servers.end());
   if (skipped_servers.empty() ||
       !IsLossCovered(peers_.view(), layout,
                      std::vector(skipped_servers.begin(), skipped_servers.end()))) {
-    co_return co_await FinishCollection(layout, query.file, *first);
+    Result<MergedListing> listing = co_await FinishCollection(layout, query.file, *first);
+    if (!listing.ok() || expired_servers.empty()) co_return listing;
+    skipped_servers = expired_servers;
   }
   for (const ServerId server : first->pending_servers) {
     std::erase_if(queues_[server].queries,
