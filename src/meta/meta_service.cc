@@ -25,6 +25,7 @@
 #include "meta/namespace/file_queries.h"
 #include "meta/namespace/migration_manager.h"
 #include "meta/namespace/request_expiry.h"
+#include "meta/namespace/reservations.h"
 #include "meta/placement/pool_updater.h"
 #include "meta/placement/weights.h"
 #include "meta/quota/load_table.h"
@@ -158,14 +159,24 @@ class RunningService final : public MetaService {
                                    [this](GetMetadataSpaceRequest) { return GetSpace(); });
     Route<ListFilesRequest>("list_files", std::bind_front(&RunningService::HandleListFiles, this));
     RouteOperation<FileIdFloorRequest>(
-        "get_file_id_floor",
-        std::bind_front(GetFileIdFloor, std::cref(runner_.loop()), std::cref(guard_),
-                        views_.settings().GetLeaseDuration()));
+        "get_file_id_floor", [this](Operation& operation, const FileIdFloorRequest& request) {
+          const Duration max_age = reservations_.GetMaxFloorAge(
+              runner_.loop().Now(), views_.settings().GetLeaseDuration());
+          return GetFileIdFloor(runner_.loop(), guard_, max_age, operation, request);
+        });
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     RouteOperation<GetRequestEpochRequest>("get_request_epoch", GetRequestEpoch);
-    RouteOperation<PrepareCreateRequest>("prepare_create",
-                                         std::bind_front(&DirectoryTree::PrepareCreate, &tree_));
-    RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
+    RouteOperation<PrepareCreateRequest>(
+        "prepare_create", [this](Operation& operation, const PrepareCreateRequest& request) {
+          reservations_.RecordUse(runner_.loop().Now());
+          return tree_.PrepareCreate(operation, request);
+        });
+    RouteOperation<CreateRequest>("create",
+                                  [this](Operation& operation, const CreateRequest& request) {
+                                    if (request.reservation)
+                                      reservations_.RecordUse(runner_.loop().Now());
+                                    return tree_.Create(operation, request);
+                                  });
     RouteOperation<LinkRequest>("link", std::bind_front(&DirectoryTree::Link, &tree_));
     RouteOperation<RemoveRequest>("remove", std::bind_front(&DirectoryTree::Remove, &tree_));
     RouteOperation<RenameRequest>("rename", std::bind_front(&DirectoryTree::Rename, &tree_));
@@ -515,6 +526,7 @@ class RunningService final : public MetaService {
   LayoutIndex layouts_{runner_.loop(), store_};
   PoolUpdater pools_;
   DirectoryTree tree_;
+  ReservationActivity reservations_;
   MigrationManager migrations_{tree_};
   FileAttributes attributes_;
   Membership membership_;

@@ -85,11 +85,7 @@ TEST_F(ConcurrentRemovalTest, ACallAppliesToTheFileThatHasReplacedItsSource) {
       WriteWholeFile(GetOtherPath("source"), "new");
     };
     ASSERT_EQ(is_rename ? RenameAfterChange(replace) : UnlinkAfterChange(replace), 0);
-    // The kernel refuses this if it has counted the removal for the old file.
-    const std::string descriptor_path = fmt::format("/proc/self/fd/{}", old_file.get());
-    EXPECT_EQ(GetErrno(::linkat(AT_FDCWD, descriptor_path.c_str(), AT_FDCWD,
-                                GetPath("directory/link").c_str(), AT_SYMLINK_FOLLOW)),
-              0);
+    EXPECT_EQ(GetAttributes(old_file).st_nlink, 1);
     EXPECT_FALSE(fs::exists(GetOtherPath("source")));
     EXPECT_EQ(ReadWholeFile(GetOtherPath("kept")), "old");
     if (is_rename) {

@@ -45,4 +45,15 @@ Task<Status> CheckReservation(Operation& operation, const ClusterView& view,
   co_return file.exists() ? MakeError(EINVAL, "the reserved file={} exists", current.id) : Status();
 }
 
+void ReservationActivity::RecordUse(TimePoint now) {
+  if (now >= burst_end_time_) burst_start_time_ = now;
+  burst_end_time_ = now + kIdleTime;
+}
+
+Duration ReservationActivity::GetMaxFloorAge(TimePoint now, Duration idle_age) const {
+  if (now >= burst_end_time_) return idle_age;
+  return now - burst_start_time_ < kMaxFloorDelay ? Duration::max()
+                                                  : std::max(idle_age, kMaxFloorDelay);
+}
+
 }  // namespace stripeflow::meta

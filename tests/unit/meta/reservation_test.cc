@@ -1,5 +1,8 @@
 #include <sys/stat.h>
 
+#include <set>
+
+#include "meta/namespace/reservations.h"
 #include "meta/placement/weights.h"
 #include "protocol/meta_create_messages.h"
 #include "protocol/meta_watermark_messages.h"
@@ -68,6 +71,24 @@ TEST_F(ReservationTest, AnIdBelowTheFloorIsRefused) {
   ASSERT_GT(floor, reservation.id);
   EXPECT_EQ(Commit("f", reservation).status().code(), kPreconditionError);
   EXPECT_GE(Commit("f", Prepare("f").reservation.value())->file.id, floor);
+}
+
+TEST_F(ReservationTest, TheFloorWaitsForTheEndOfABurstOfCreates) {
+  const FileReservation reservation = Prepare("f").reservation.value();
+  EXPECT_LE(Call(FileIdFloorRequest())->floor, reservation.id);
+  ASSERT_TRUE(Commit("f", reservation).ok());
+  simulator_.RunFor(ReservationActivity::kIdleTime);
+  EXPECT_GT(Call(FileIdFloorRequest())->floor, reservation.id);
+}
+
+TEST_F(ReservationTest, TheFloorRisesDuringContinuousCreates) {
+  std::set<FileId> floors;
+  const TimePoint end_time = simulator_.Now() + ReservationActivity::kMaxFloorDelay * 7 / 2;
+  for (; simulator_.Now() < end_time; simulator_.RunFor(ReservationActivity::kIdleTime / 2)) {
+    Prepare("f");
+    floors.insert(Call(FileIdFloorRequest())->floor);
+  }
+  EXPECT_EQ(floors.size(), 4);
 }
 
 TEST_F(ReservationTest, ItOutlastsChangesOfTheWeights) {
