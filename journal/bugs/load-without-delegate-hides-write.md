@@ -19,4 +19,7 @@ If that was the delegate's, and the load preceded the group, the cache lacked th
 **The first fix was incomplete.** With the delegate's lease ended and another domain silent, the load waited for the latter and returned its first round, past the new check and that for freed groups.
 An independent model-run test read zeros from real processes in 6 of 8 rounds. Every listing that leaves a server out now takes the second round.
 
-**Tests.** Both cases of `PartialListingTest` read zeros before their fix. `specs/partial_listing.pml` has three weakened variants.
+**With two parities**, the same test's reading showed that two silent domains counted as a used-up budget, so the lone row of a failed write passed for a whole group. A read returned those bytes without
+mirrors, and two later losses reverted them. Servers that are only left out no longer count.
+
+**Tests.** Both cases of `PartialListingTest`, and `TwoRowRepairTest.BytesThatWereReadBesideTwoSilentServersSurviveTwoLosses`, failed before their fix. `specs/partial_listing.pml` has three weakened variants.

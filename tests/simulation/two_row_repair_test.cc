@@ -58,20 +58,34 @@ class TwoRowRepairTest : public FailoverTest {
     StoreFirstRow(kPlaceholderIdLimit, GetHome(3));
     return old_bytes;
   }
+  // Returns the server with the latest fragment at the start of that home, and the fragment.
+  std::pair<ServerNode*, Fragment> FindLatestCopy(ServerId home) {
+    std::pair<ServerNode*, Fragment> latest;
+    for (const auto& server : scenario_->servers()) {
+      if (server->store() == nullptr) continue;
+      const auto snapshot =
+          scenario_->Run(server->store()->FindFragments(file_->id(), home, {{0, 1}}));
+      for (const StoredFragment& stored : snapshot->fragments) {
+        if (stored.entry.fragment.version > latest.second.version)
+          latest = {server.get(), stored.entry.fragment};
+      }
+    }
+    return latest;
+  }
   // Stores P of the failed write's two fragments.
   void StoreFirstRow(GroupId id, ServerNode& holder) {
     ParityGroup group{.id = id};
     ByteVector parity(kStripeSize);
     for (std::size_t index = 0; index < 2; ++index) {
-      Store& store = *GetHome(index).store();
-      const auto stored =
-          scenario_->Run(store.ListFragments(file_->id(), {GetHome(index).id()}, 2));
-      const Fragment& fragment = stored->at(1).entry.fragment;
+      const auto [server, fragment] = FindLatestCopy(GetHome(index).id());
+      Store& store = *server->store();
       EXPECT_EQ(fragment.GetKey().offset, 0);
       const auto data = scenario_->Run(
           ReadFragmentData(store, file_->id(), fragment.GetKey(), IoPriority::kForeground));
       AddToParityRow(parity, 0, index, data->view);
       group.members.push_back({fragment, store.GetPosition()});
+      if (server->id() != fragment.home)
+        group.members.back() = {.fragment = fragment, .delegate = Dependency{server->id()}};
     }
     group.crc = ComputeCrc32c(parity);
     SF_EXPECT_OK(scenario_->Run(
@@ -225,6 +239,60 @@ TEST_F(TwoRowRepairTest, BytesThatWereDecodedFromRowsOfTwoGroupsSurviveASecondFa
   GetHome(0).CutPower();
   const ByteVector bytes = scenario_->Read(*file_, kFirstUnit, 1);
   GetHome(1).CutPower();
+  EXPECT_TRUE(scenario_->Read(*file_, kFirstUnit, 1) == bytes);
+}
+
+// Silent servers may answer again, so they do not use up the parity.
+TEST_F(TwoRowRepairTest, BytesThatWereReadBesideTwoSilentServersSurviveTwoLosses) {
+  constexpr Extent kFirstUnit = {0, kStripeSize};
+  config_.server_count = 9;
+  config_.lease_duration = 10s;
+  Start(/*rebuild_delay=*/0s);
+  file_ = &scenario_->CreateFile("/sparse");  // An overwrite would cause a pass, which adds rows.
+  const std::uint64_t row_size = config_.server_count * kStripeSize;
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Extend(*file_, 500 * row_size, kLongTimeout)));
+  const ServerId home = GetHome(0).id();
+  GetHome(0).CutPower();
+  WaitForRebuild(home);
+  const ByteVector old_bytes = scenario_->Read(*file_, kFirstUnit);
+  const ServerId first_owner = GetShard(home).acting_owner;
+  ServerNode& unreachable = GetHome(GetHome(2).id() == first_owner ? 3 : 2);
+  ServerNode* delegate = nullptr;
+  do {
+    scenario_->fabric().Partition(scenario_->clients()[0]->host(), unreachable.host());
+    const Extent extent = {0, 4 * kStripeSize};
+    EXPECT_EQ(scenario_->Run(scenario_->client().Write(*file_, {extent}, 300ms)).code(), ETIMEDOUT);
+    scenario_->fabric().HealAll();
+    delegate = FindLatestCopy(home).first;
+  } while (delegate->id() == first_owner || delegate == &GetHome(1));
+  std::vector<ServerNode*> others;
+  for (std::uint64_t index = 2; index < config_.server_count; ++index) {
+    if (&GetHome(index) != delegate && GetHome(index).id() != first_owner)
+      others.push_back(&GetHome(index));
+  }
+  StoreFirstRow(kPlaceholderIdLimit, *others[0]);
+  // The next acting owner was not told of the write.
+  GetServer(first_owner).RequestStop();
+  ASSERT_TRUE(scenario_->RunUntil([&] { return !GetServer(first_owner).is_running(); }, 1min,
+                                  "expected an exit"));
+  GetServer(first_owner).Start();
+  scenario_->RunFor(3s);
+  const ServerId owner = GetShard(home).acting_owner;
+  ASSERT_NE(owner, delegate->id());
+  ServerNode& silent = *others[others[1]->id() == owner ? 2 : 1];
+  // These holes evict the first unit from the acting owner's cache.
+  for (std::uint64_t index = 0; index < 100; ++index)
+    scenario_->Read(*file_, {(100 + 4 * index) * row_size, 1}, 1);
+  for (ServerNode* server : {delegate, &silent}) server->SetPaused(true);
+  const auto first_read =
+      scenario_->Start(scenario_->client(1).Read(*file_, {kFirstUnit}, 1min), 1);
+  scenario_->RunFor(2s);
+  for (ServerNode* server : {delegate, &silent}) server->SetPaused(false);
+  SF_EXPECT_OK(scenario_->Wait(first_read));
+  const ByteVector bytes = scenario_->Read(*file_, kFirstUnit, 1);
+  EXPECT_TRUE(bytes != old_bytes);
+  for (ServerNode* server : {delegate, others[0]}) server->CutPower();
+  scenario_->RunFor(30s);
   EXPECT_TRUE(scenario_->Read(*file_, kFirstUnit, 1) == bytes);
 }
 

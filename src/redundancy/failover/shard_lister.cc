@@ -31,6 +31,7 @@ struct ShardLister::Collection {
   std::map<FragmentKey, std::vector<ServerId>> holders;  // Of the rows that have each entry.
   std::map<FragmentKey, std::vector<GroupId>> row_ids;   // The same order, with several rows.
   std::vector<ServerId> lacking_servers;                 // Apart from those in `losses`.
+  std::set<ServerId> skipped_servers;  // They lack records too, but only until they answer.
   LossMap losses;
   Status status;
   std::set<ServerId> pending_servers;
@@ -136,7 +137,7 @@ Result<std::shared_ptr<ShardLister::Collection>> ShardLister::StartCollection(
   query.shard = shard_;
   auto collection = std::make_shared<Collection>(loop_);
   collection->merged.end = query.keys.end;
-  collection->lacking_servers = std::vector(skipped_servers.begin(), skipped_servers.end());
+  collection->skipped_servers = skipped_servers;
   std::vector<Dependency> sources;
   for (const ServerId id : layout.servers) {
     if (skipped_servers.contains(id)) continue;
@@ -193,11 +194,12 @@ Status ShardLister::CheckComplete(const Layout& layout, FileId file, Collection&
       std::ranges::count(servers, shard_) == 0 ? collection.merged.state : no_marks;
   std::ranges::copy(ListUnmarkedLosses(collection.losses, file, state, shard_),
                     std::back_inserter(servers));
-  if (IsLossCovered(peers_.view(), layout, servers)) return {};
-  std::ranges::sort(servers);
-  servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
+  std::set<ServerId> unlisted = collection.skipped_servers;
+  unlisted.insert(servers.begin(), servers.end());
+  if (IsLossCovered(peers_.view(), layout, std::vector(unlisted.begin(), unlisted.end())))
+    return {};
   return MakeError(kRetryError, "shard={} waits for the disks of servers=[{}]", shard_,
-                   fmt::join(servers, ","));
+                   fmt::join(unlisted, ","));
 }
 
 void ShardLister::SetHolderHints(const Layout& layout, Collection& collection) const {
