@@ -194,7 +194,9 @@ TEST_F(NamespaceTest, ALoggedWriteTimeAppliesUnlessTheTimeWasSetAfterIt) {
 TEST_F(NamespaceTest, FileRecordsOfEarlierFormatsLackOnlyTheirLastFields) {
   const FileInfo file{.id = 7, .modification_time_ns = 9, .name = "f", .entry_revision = 3};
   const std::string record = EncodeValue(file);
-  const std::size_t format_6_size = record.size() - sizeof(file.uses_write_behind);
+  const std::size_t format_6_size =
+      record.size() - sizeof(file.uses_write_behind) - EncodeValue(file.acl_entries).size() -
+      EncodeValue(file.default_acl).size() - sizeof(file.user_attribute_version);
   const std::size_t format_2_size = format_6_size - sizeof(file.superseded_write_time_ns);
   const std::size_t format_1_size =
       format_2_size - sizeof(file.other_link_count) - EncodeValue(file.striping).size();
