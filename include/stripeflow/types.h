@@ -82,6 +82,7 @@ struct FileAttributes {
   std::vector<std::uint32_t> servers;  // The stripe servers, then the spares.
   // `size` is only a lower bound. See ClientOptions::accepts_lost_size.
   bool is_size_lost = false;
+  std::uint8_t parity_count = 0;  // How many failure domains a regular file can lose.
 };
 
 struct DirectoryEntryInfo {

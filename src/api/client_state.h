@@ -18,6 +18,9 @@ class ClientState {
 
   EventLoop& loop() const { return thread_->loop(); }
   bool accepts_lost_size() const { return accepts_lost_size_; }
+  // Of the cluster. It is set before the first handle exists.
+  std::uint8_t parity_count() const { return parity_count_; }
+  void set_parity_count(std::uint8_t count) { parity_count_ = count; }
   // EBADF in a forked child.
   Status CheckProcess() const;
   TimePoint GetDeadline(const CallOptions& options = {}) const;
@@ -50,6 +53,7 @@ class ClientState {
   const pid_t process_id_ = ::getpid();
   const Duration timeout_;
   const bool accepts_lost_size_;
+  std::uint8_t parity_count_ = 0;
   const std::unique_ptr<IoThread> thread_;
 };
 

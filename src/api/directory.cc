@@ -63,7 +63,7 @@ Task<Result<ClientStatistics>> CopyStatistics(const ClientEngine& engine) {
   co_return engine.statistics();
 }
 
-FileAttributes ToAttributes(const FileInfo& file) {
+FileAttributes ToAttributes(const FileInfo& file, const ClientState& state) {
   FileAttributes attributes{.id = file.id,
                             .mode = ToModeType(file.type) | file.mode,
                             .uid = file.uid,
@@ -76,6 +76,7 @@ FileAttributes ToAttributes(const FileInfo& file) {
     attributes.stripe_size = file.layout.stripe_size;
     attributes.stripe_count = file.layout.stripe_count;
     attributes.has_parity = file.layout.redundancy == Redundancy::kParity;
+    if (attributes.has_parity) attributes.parity_count = state.parity_count();
     attributes.servers = file.layout.servers;
   }
   return attributes;
@@ -85,11 +86,14 @@ FileAttributes ToAttributes(const FileInfo& file) {
 
 Result<Directory> Directory::Connect(const ClientOptions& options) {
   SF_ASSIGN_OR_RETURN(std::shared_ptr<ClientState> state, ClientState::Create(options));
-  SF_RETURN_IF_ERROR(state->Run<Result<std::shared_ptr<const ClusterView>>>([&](IoThread& thread) {
+  const auto get_view = [&](IoThread& thread) {
     const TimePoint deadline =
         std::min(state->GetDeadline(), thread.loop().Now() + kMaxConnectTime);
     return thread.meta().GetView(Duration::zero(), deadline);
-  }));
+  };
+  SF_ASSIGN_OR_RETURN(const auto view,
+                      state->Run<Result<std::shared_ptr<const ClusterView>>>(get_view));
+  state->set_parity_count(view->settings.parity_count);
   return Directory(std::move(state), kRootDirectoryId);
 }
 
@@ -156,7 +160,7 @@ Result<File> Directory::Open(std::string_view path, const OpenOptions& options) 
 Result<FileAttributes> Directory::Stat(std::string_view path) const {
   for (FileId deleted_id = 0;;) {
     SF_ASSIGN_OR_RETURN(FileInfo info, LookUp(path, /*follows_symlink=*/false));
-    if (info.type != FileType::kRegular) return ToAttributes(info);
+    if (info.type != FileType::kRegular) return ToAttributes(info, *state_);
     const auto query_size = [&](bool accepts_lost_size) {
       return state_->Run<Result<std::uint64_t>>([&](IoThread& thread) {
         return QueryServers(thread, info, accepts_lost_size, state_->GetDeadline());
@@ -165,7 +169,7 @@ Result<FileAttributes> Directory::Stat(std::string_view path) const {
     Result<std::uint64_t> size = query_size(/*accepts_lost_size=*/false);
     const bool is_size_lost = size.status().code() == EIO && state_->accepts_lost_size();
     if (is_size_lost) size = query_size(/*accepts_lost_size=*/true);
-    FileAttributes attributes = ToAttributes(info);
+    FileAttributes attributes = ToAttributes(info, *state_);
     attributes.is_size_lost = is_size_lost;
     if (IsNewlyDeleted(size.status(), info.id, deleted_id)) continue;
     SF_ASSIGN_OR_RETURN(attributes.size, size);
@@ -175,7 +179,7 @@ Result<FileAttributes> Directory::Stat(std::string_view path) const {
 
 Result<FileAttributes> Directory::StatWithoutSize(std::string_view path) const {
   SF_ASSIGN_OR_RETURN(const FileInfo info, LookUp(path, /*follows_symlink=*/false));
-  return ToAttributes(info);
+  return ToAttributes(info, *state_);
 }
 
 Result<std::vector<DirectoryEntryInfo>> Directory::List(std::string_view path) const {

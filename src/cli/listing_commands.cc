@@ -6,6 +6,7 @@
 #include "cli/file_command.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "protocol/cluster_settings.h"
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
 
@@ -41,6 +42,13 @@ std::string FormatTime(std::int64_t time_ns) {
       fmt::localtime(std::chrono::floor<std::chrono::seconds>(Duration(time_ns)).count()));
 }
 
+std::string FormatRedundancy(const FileAttributes& attributes) {
+  const ClusterSettings settings{
+      .redundancy = attributes.has_parity ? Redundancy::kParity : Redundancy::kNone,
+      .parity_count = attributes.parity_count};
+  return std::string(settings.GetRedundancyName());
+}
+
 Status LoadAttributes(FileSystem& cluster, ListedEntry& entry) {
   SF_ASSIGN_OR_RETURN(entry.attributes, cluster.Stat(entry.path));
   if (S_ISLNK(entry.attributes.mode)) {
@@ -70,7 +78,7 @@ Json DescribeEntry(const ListedEntry& entry) {
   if (S_ISREG(attributes.mode)) {
     description.update({{"stripe_size", attributes.stripe_size},
                         {"stripe_count", attributes.stripe_count},
-                        {"redundancy", attributes.has_parity ? "parity" : "none"},
+                        {"redundancy", FormatRedundancy(attributes)},
                         {"servers", attributes.servers}});
   }
   return description;
@@ -191,7 +199,7 @@ class StatCommand final : public FileCommand {
       rows.insert(rows.end(),
                   {{"Stripe size:", FormatExactSize(attributes.stripe_size)},
                    {"Stripe count:", std::to_string(attributes.stripe_count)},
-                   {"Redundancy:", attributes.has_parity ? "parity" : "none"},
+                   {"Redundancy:", FormatRedundancy(attributes)},
                    {"Servers:", fmt::format("{}", fmt::join(attributes.servers, " "))}});
     }
     fmt::print("{}", FormatTable("ll", rows));

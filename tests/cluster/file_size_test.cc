@@ -11,6 +11,19 @@ ByteVector ReadRange(const File& file, std::uint64_t offset, std::size_t size) {
   return bytes;
 }
 
+TEST(FileAttributesTest, StatAndLsNameTheRedundancyOfTheCluster) {
+  for (const std::string redundancy : {"none", "parity", "parity2"}) {
+    const TestCluster cluster({"--servers", "4", "--redundancy", redundancy});
+    ASSERT_TRUE(IsOk(cluster.Connect().Open("/file", kCreate)));
+    EXPECT_EQ(ParseJsonOutput(cluster.Run({"stat", "sf:/file", "--json"}))["redundancy"],
+              redundancy);
+    EXPECT_EQ(ParseJsonOutput(cluster.Run({"ls", "--json"}))["entries"][0]["redundancy"],
+              redundancy);
+    EXPECT_THAT(cluster.Run({"stat", "sf:/file"}).output,
+                ::testing::HasSubstr(" " + redundancy + "\n"));
+  }
+}
+
 class FileSizeTest : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(FileSizeTest, SparseFilesHaveExactSizesAndZeroHolesAcrossRestarts) {
