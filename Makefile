@@ -21,6 +21,7 @@ ctest --test-dir $(1) --parallel $(TEST_JOB_COUNT) --output-on-failure --no-test
 endef
 
 .PHONY: all demo test lint format test-asan test-tsan test-monitoring package install clean
+.PHONY: archive rpm test-archive
 .PHONY: build-dependencies test-dependencies test-build
 .NOTPARALLEL:
 
@@ -58,6 +59,17 @@ package: all
 	scripts/install-dependencies package
 	rm -f $(BUILD_DIRECTORY)/stripeflow*.deb
 	cd $(BUILD_DIRECTORY) && cpack
+
+archive: all
+	scripts/install-dependencies archive
+	packaging/portable/make-archive $(BUILD_DIRECTORY)
+
+rpm: archive
+	scripts/install-dependencies rpm
+	packaging/portable/make-rpm $(BUILD_DIRECTORY)
+
+test-archive: archive
+	tests/portable/check-archive $(BUILD_DIRECTORY)
 
 install: all
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)

@@ -78,7 +78,9 @@ void ThreadPool::RunJobs(Worker& worker) {
     if (queued_.empty()) {
       worker.is_idle = true;
       idle_workers_.push_back(&worker);
-      worker.wakeup.wait(lock, [&] { return is_stopping_ || !worker.is_idle; });
+      // condition_variable::wait would make libstripeflow need the libstdc++ of GCC 12.
+      while (!is_stopping_ && worker.is_idle)
+        pthread_cond_wait(worker.wakeup.native_handle(), mutex_.native_handle());
       is_waking_ = false;
       continue;
     }
