@@ -22,10 +22,10 @@ struct WriteBehindMessage {
   std::uint32_t is_enabled = 0;
 };
 
-// Only root may ask for another `uid` than its own. A limit of 0 is unlimited.
+// Only root may ask for another user, or for a group that it is not in. A limit of 0 is unlimited.
 struct QuotaMessage {
-  std::uint32_t uid = 0;
-  std::uint32_t padding = 0;
+  std::uint32_t id = 0;
+  std::uint32_t skips_unlimited = 0;  // If not 0, the usage of an owner without limits is left 0.
   std::uint64_t byte_count = 0;
   std::uint64_t byte_limit = 0;
   std::uint64_t file_count = 0;
@@ -34,9 +34,10 @@ struct QuotaMessage {
 
 inline constexpr unsigned kGetStripingIoctl = _IOR(kIoctlType, 0xB0, StripingMessage);
 inline constexpr unsigned kSetStripingIoctl = _IOW(kIoctlType, 0xB1, StripingMessage);
-inline constexpr unsigned kGetQuotaIoctl = _IOWR(kIoctlType, 0xB2, QuotaMessage);
+inline constexpr unsigned kGetUserQuotaIoctl = _IOWR(kIoctlType, 0xB2, QuotaMessage);
 inline constexpr unsigned kGetWriteBehindIoctl = _IOR(kIoctlType, 0xB3, WriteBehindMessage);
 inline constexpr unsigned kSetWriteBehindIoctl = _IOW(kIoctlType, 0xB4, WriteBehindMessage);
+inline constexpr unsigned kGetGroupQuotaIoctl = _IOWR(kIoctlType, 0xB7, QuotaMessage);
 
 // Opens `path` and sends `command`. `action` is for the error message, as in "cannot <action>
 // path".

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <compare>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -13,11 +14,29 @@
 // limits.
 namespace stripeflow {
 
-// Stands for every user but root that has no limits of its own.
-inline constexpr std::uint32_t kDefaultQuotaUid = UINT32_MAX;
-// A mount that is in use reads a user's limits this often.
+// Stands for every user, or every group, that has no limits of its own, except id 0.
+inline constexpr std::uint32_t kDefaultQuotaId = UINT32_MAX;
+// A mount that is in use reads an owner's limits this often.
 inline constexpr Duration kQuotaRefreshInterval = 1s;
 inline constexpr std::size_t kMaxGrownFileCount = 4096;
+inline constexpr std::size_t kMaxQuotaOwnerCount = 2;
+
+enum class OwnerKind : std::uint8_t { kUser, kGroup };
+
+struct QuotaOwner {
+  OwnerKind kind = OwnerKind::kUser;
+  std::uint32_t id = 0;
+  auto operator<=>(const QuotaOwner&) const = default;
+  SF_FIELDS(kind, id)
+
+  const char* GetIdName() const { return kind == OwnerKind::kUser ? "uid" : "gid"; }
+};
+using QuotaOwners = std::vector<QuotaOwner>;
+
+// A file counts for both.
+inline QuotaOwners ListOwners(std::uint32_t uid, std::uint32_t gid) {
+  return {{OwnerKind::kUser, uid}, {OwnerKind::kGroup, gid}};
+}
 
 // The sum of the file sizes, and the number of files, directories and symbolic links. As a limit, 0
 // is unlimited.
@@ -35,43 +54,44 @@ struct QuotaAmount {
   }
 };
 
-struct UserQuota {
-  std::uint32_t uid = 0;
+struct OwnerQuota {
+  QuotaOwner owner;
   QuotaAmount limits;
   QuotaAmount usage;
-  SF_FIELDS(uid, limits, usage)
+  // How long ago the count of `usage` began. Unset if there is none yet.
+  std::optional<std::uint64_t> usage_age_ms;
+  SF_FIELDS(owner, limits, usage, usage_age_ms)
 };
 
 struct QuotaReply {
-  std::vector<UserQuota> users;  // By descending bytes.
-  // How long ago the count of `usage` began. Unset if there is none yet.
-  std::optional<std::uint64_t> usage_age_ms;
-  // Whether that is within `max_age_ms` of the request. If not, a count is under way: ask again.
+  std::vector<OwnerQuota> quotas;  // By descending bytes.
+  // Whether all counts are within `max_age_ms` of the request. If not, one is under way: ask again.
   bool is_current = false;
-  SF_FIELDS(users, usage_age_ms, is_current)
+  SF_FIELDS(quotas, is_current)
 };
 
 struct GetQuotaRequest {
   static constexpr MessageType kType = 150;
   using Reply = QuotaReply;
-  // Unset for kDefaultQuotaUid and every user with limits or files.
-  std::optional<std::uint32_t> uid;
-  // If unset, any count will do, and none is made for a user without limits.
+  QuotaOwners owners;
+  // Instead of `owners`: kDefaultQuotaId and every owner of this kind with limits or files.
+  std::optional<OwnerKind> listed_kind;
+  // If unset, any count will do, and none is made for one of `owners` that has no limits.
   std::optional<std::uint64_t> max_age_ms;
   // Files whose size may have changed although their times are not published yet.
   std::vector<FileId> grown_files;
-  SF_FIELDS(uid, max_age_ms, grown_files)
+  SF_FIELDS(owners, listed_kind, max_age_ms, grown_files)
 };
 
 struct SetQuotaRequest {
   static constexpr MessageType kType = 151;
   using Reply = EmptyReply;
-  std::uint32_t uid = 0;
-  // If both are unset, the user's own limits are removed. Otherwise an unset one keeps its value.
+  QuotaOwner owner;
+  // If both are unset, the owner's own limits are removed. Otherwise an unset one keeps its value.
   std::optional<std::uint64_t> byte_limit;
   std::optional<std::uint64_t> file_limit;
   RequestId request_id;
-  SF_FIELDS(uid, byte_limit, file_limit, request_id)
+  SF_FIELDS(owner, byte_limit, file_limit, request_id)
 };
 
 }  // namespace stripeflow

@@ -24,10 +24,6 @@ bool HasCapability(const Caller& caller, const Permissions& file, int capability
          IsMapped(caller.mapped_gids, file.gid);
 }
 
-bool IsMember(const Caller& caller, std::uint32_t gid) {
-  return caller.gid == gid || std::ranges::count(caller.supplementary_groups, gid) != 0;
-}
-
 bool MayBeMember(const Caller& caller, std::uint32_t gid) {
   return caller.has_unknown_groups || IsMember(caller, gid);
 }
@@ -98,6 +94,10 @@ Status CheckAccess(const Caller& caller, const Permissions& file, std::uint32_t 
   }
   return MakeError(EACCES, "mode={:o} denies uid={} required_bits={:o}", file.mode, caller.uid,
                    required_bits);
+}
+
+bool IsMember(const Caller& caller, std::uint32_t gid) {
+  return caller.gid == gid || std::ranges::count(caller.supplementary_groups, gid) != 0;
 }
 
 Status CheckOwner(const Caller& caller, const FileInfo& file) {

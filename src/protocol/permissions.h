@@ -25,6 +25,7 @@ ExtendedAttributes ListAcls(const Permissions& file);
 
 // Returns EACCES unless `caller` has `required_bits`, a set of R_OK, W_OK and X_OK.
 Status CheckAccess(const Caller& caller, const Permissions& file, std::uint32_t required_bits);
+bool IsMember(const Caller& caller, std::uint32_t gid);
 // Returns EPERM unless `caller` owns `file` or has CAP_FOWNER.
 Status CheckOwner(const Caller& caller, const FileInfo& file);
 // Whether `caller` may add an entry to `directory`.

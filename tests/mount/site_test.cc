@@ -14,12 +14,19 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uid_t kUser = 60'001;
+constexpr gid_t kGroup = 60'001;  // Equal to kUser, whose limits must stay separate.
 
 // Makes this thread access files as another user.
 class UserScope {
  public:
-  explicit UserScope(uid_t uid) { ::setfsuid(uid); }
-  ~UserScope() { ::setfsuid(0); }
+  explicit UserScope(uid_t uid, gid_t gid = 0) {
+    ::setfsgid(gid);
+    ::setfsuid(uid);
+  }
+  ~UserScope() {
+    ::setfsuid(0);
+    ::setfsgid(0);
+  }
 };
 
 class SiteTest : public MountFixture {
@@ -180,11 +187,69 @@ TEST_F(SiteTest, UsageFollowsTheOwnerAndIsShownOnlyToItAndRoot) {
   EXPECT_TRUE(FailsWith(cluster().Run({"quota", "clear", "--user", "-x-"}), "-x-"));
 
   const UserScope user(kUser);
-  QuotaMessage own{.uid = kUser};
-  EXPECT_TRUE(IsOk(CallMountIoctl(GetPath(""), kGetQuotaIoctl, &own, "read")));
+  QuotaMessage own{.id = kUser};
+  EXPECT_TRUE(IsOk(CallMountIoctl(GetPath(""), kGetUserQuotaIoctl, &own, "read")));
   EXPECT_EQ(own.byte_count, 1000);
-  QuotaMessage foreign{.uid = kUser + 1};
-  EXPECT_EQ(CallMountIoctl(GetPath(""), kGetQuotaIoctl, &foreign, "read").code(), EPERM);
+  QuotaMessage foreign{.id = kUser + 1};
+  EXPECT_EQ(CallMountIoctl(GetPath(""), kGetUserQuotaIoctl, &foreign, "read").code(), EPERM);
+}
+
+TEST_F(SiteTest, AGroupQuotaLimitsEveryUserOfASetgidDirectory) {
+  ChangeQuota({"set", "--group", "60001", "--bytes", "4MiB", "--files", "5"});
+  fs::create_directory(GetPath("project"));
+  ASSERT_EQ(::chown(GetPath("project").c_str(), 0, kGroup), 0);
+  ASSERT_EQ(::chmod(GetPath("project").c_str(), 02777), 0);
+  {
+    const UserScope user(kUser + 1);
+    fs::create_directory(GetPath("project/run"));
+    WriteWholeFile(GetPath("project/run/first"), GenerateText(3 * kMiB, 1));
+  }
+  {
+    const UserScope user(kUser);
+    EXPECT_EQ(WriteUntilRefused(OpenFile(GetPath("project/second"))), kMiB);
+    EXPECT_EQ(TryOpen(GetPath("project/third"), O_CREAT), 0);
+    EXPECT_EQ(TryOpen(GetPath("project/fourth"), O_CREAT), EDQUOT);
+    EXPECT_EQ(GetErrno(::mkdir(GetPath("project/fourth").c_str(), 0700)), EDQUOT);
+    WriteWholeFile(GetPath("outside"), GenerateText(5 * kMiB, 2));
+  }
+  const nlohmann::json expected = {{"gid", kGroup},     {"group", "60001"},
+                                   {"bytes", 4 * kMiB}, {"byte_limit", 4 * kMiB},
+                                   {"files", 5},        {"file_limit", 5}};
+  EXPECT_THAT(ParseJsonOutput(cluster().Run({"quota", "list", "--groups", "--json"}))["groups"],
+              ::testing::Contains(expected));
+  EXPECT_EQ(ParseJsonOutput(RunStripeflow(
+                {"quota", "show", "--json", "--group", "60001", GetSecondPath("")}))["groups"][0],
+            expected);
+  const UserScope member(kUser, kGroup);
+  EXPECT_EQ(TryOpen(GetSecondPath("by-member"), O_CREAT), EDQUOT);
+  QuotaMessage own{.id = kGroup};
+  EXPECT_TRUE(IsOk(CallMountIoctl(GetPath(""), kGetGroupQuotaIoctl, &own, "read")));
+  EXPECT_EQ(own.file_count, 5);
+  QuotaMessage foreign{.id = kGroup + 1};
+  EXPECT_EQ(CallMountIoctl(GetPath(""), kGetGroupQuotaIoctl, &foreign, "read").code(), EPERM);
+}
+
+TEST_F(SiteTest, OnlyRootMovesAFileIntoAGroupThatHasNoRoom) {
+  ChangeQuota({"set", "--default-group", "--bytes", "4MiB"});
+  const auto change_group = [](const std::string& path, gid_t gid) {
+    return GetErrno(::chown(path.c_str(), -1, gid));
+  };
+  {
+    const UserScope user(kUser);
+    for (const char* name : {"first", "second"})
+      ASSERT_EQ(::ftruncate(OpenFile(GetPath(name)).get(), 3 * kMiB), 0);
+  }
+  {
+    const UserScope member(kUser, kGroup);
+    EXPECT_EQ(change_group(GetPath("first"), kGroup), 0);
+    EXPECT_EQ(change_group(GetPath("second"), kGroup), EDQUOT);
+    EXPECT_EQ(change_group(GetPath("first"), kGroup), 0);
+  }
+  const FileDescriptor file = OpenFile(GetPath("first"), O_WRONLY);
+  EXPECT_EQ(TryWriteAt(file, 4 * kMiB, "x"), EDQUOT);
+  EXPECT_EQ(change_group(GetPath("second"), kGroup), 0);
+  EXPECT_EQ(change_group(GetSecondPath("first"), 0), 0);
+  EXPECT_EQ(TryWriteAt(file, 8 * kMiB, "x"), 0);
 }
 
 TEST_F(SiteTest, OnlyTheOwnerSetsWriteBehind) {

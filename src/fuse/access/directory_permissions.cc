@@ -24,6 +24,13 @@ void DirectoryPermissions::PrepareReply(FileInfo& info, TimePoint now) {
   info.gid = newest.gid;
 }
 
+std::optional<Permissions> DirectoryPermissions::Find(FileId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return std::nullopt;
+  return entry->second.permissions;
+}
+
 bool DirectoryPermissions::TakeHiddenChange(FileId id) {
   const std::scoped_lock lock(mutex_);
   const auto entry = entries_.find(id);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <unordered_map>
 
 #include "base/event_loop.h"
@@ -16,6 +17,8 @@ class DirectoryPermissions {
   // Call it before each reply with `info`. If that is a directory, it gets the newest known mode
   // and owner.
   void PrepareReply(FileInfo& info, TimePoint now);
+  // Returns the newest permissions that a recent reply has had.
+  std::optional<Permissions> Find(FileId id);
   // Returns true once after a change that an earlier reply may hide.
   bool TakeHiddenChange(FileId id);
   // Forgets the directories whose replies the kernel has had time to process.

@@ -1,5 +1,7 @@
 #include "fuse/access/quota_table.h"
 
+#include <set>
+
 namespace stripeflow::mount {
 namespace {
 
@@ -19,109 +21,144 @@ bool Exceeds(QuotaAmount total, const QuotaAmount& increase, const QuotaAmount& 
 }  // namespace
 
 void QuotaReservation::Merge(QuotaReservation other) {
-  if (!other.table_) return;
-  if (table_ && table_.get_deleter().uid == other.table_.get_deleter().uid) {
-    table_.get_deleter().amount += std::exchange(other.table_.get_deleter().amount, {});
-  } else {
+  if (!table_) {
     *this = std::move(other);
+    return;
+  }
+  if (!other.table_) return;
+  Amounts& amounts = table_.get_deleter().amounts;
+  for (const auto& added : std::exchange(other.table_.get_deleter().amounts, {})) {
+    const auto entry = std::ranges::find(amounts, added.first, &Amounts::value_type::first);
+    if (entry == amounts.end()) {
+      amounts.push_back(added);
+    } else {
+      entry->second += added.second;
+    }
   }
 }
 
 void QuotaReservation::Releaser::operator()(QuotaTable* table) const {
-  if (amount != QuotaAmount()) table->Release(uid, amount);
+  for (const auto& [owner, amount] : amounts) {
+    if (amount != QuotaAmount()) table->Release(owner, amount);
+  }
+}
+
+QuotaAmount QuotaTable::Account::GetEstimate() const {
+  QuotaAmount estimate = usage;
+  estimate += reserved;
+  for (const Period& period : periods) estimate += period.amount;
+  return estimate;
+}
+
+std::uint64_t QuotaTable::Account::GetChargedSize(const QuotaCharge& charge) const {
+  const auto charged = charged_ends.find(charge.file);
+  return std::max(charge.known_size, charged == charged_ends.end() ? 0 : charged->second);
 }
 
 Result<QuotaReservation> QuotaTable::TryCharge(const QuotaCharge& charge) {
+  QuotaReservation::Amounts increases;
+  increases.reserve(charge.owners.size());
+  Status refusal;
   const std::scoped_lock lock(mutex_);
-  User& user = users_[charge.uid];
-  const auto charged = user.charged_ends.find(charge.file);
-  const std::uint64_t size =
-      std::max(charge.known_size, charged == user.charged_ends.end() ? 0 : charged->second);
-  const QuotaAmount increase{
-      charge.is_append ? charge.end_offset : std::max(charge.end_offset, size) - size,
-      charge.file == 0 ? 1U : 0U};
-  QuotaAmount estimate = user.usage;
-  estimate += user.reserved;
-  for (const Period& period : user.periods) estimate += period.amount;
-  if (Exceeds(estimate, increase, user.limits)) {
-    return MakeError(Exceeds(user.usage, increase, user.limits) ? EDQUOT : EAGAIN,
-                     "uid={} has {} bytes and {} files, and its quota is {} bytes and {} files",
-                     charge.uid, estimate.byte_count, estimate.file_count, user.limits.byte_count,
-                     user.limits.file_count);
+  for (const QuotaOwner owner : charge.owners) {
+    const Account& account = accounts_[owner];
+    const std::uint64_t size = account.GetChargedSize(charge);
+    const QuotaAmount increase{
+        charge.is_append ? charge.end_offset : std::max(charge.end_offset, size) - size,
+        charge.file == 0 ? 1U : 0U};
+    increases.emplace_back(owner, increase);
+    if (account.limits == QuotaAmount()) continue;
+    const QuotaAmount estimate = account.GetEstimate();
+    if (refusal.code() == EDQUOT || !Exceeds(estimate, increase, account.limits)) continue;
+    refusal = MakeError(Exceeds(account.usage, increase, account.limits) ? EDQUOT : EAGAIN,
+                        "{}={} has {} bytes and {} files, and its quota is {} bytes and {} files",
+                        owner.GetIdName(), owner.id, estimate.byte_count, estimate.file_count,
+                        account.limits.byte_count, account.limits.file_count);
   }
-  user.reserved += increase;
-  if (charge.file != 0) user.charged_ends[charge.file] = size + increase.byte_count;
-  return QuotaReservation(*this, charge.uid, increase);
-}
-
-void QuotaTable::Release(std::uint32_t uid, const QuotaAmount& amount) {
-  const std::scoped_lock lock(mutex_);
-  User& user = users_[uid];
-  user.reserved.byte_count -= std::min(user.reserved.byte_count, amount.byte_count);
-  user.reserved.file_count -= amount.file_count;
-  if (user.periods.empty() ||
-      (user.periods.back().end_time != TimePoint::max() && user.periods.size() < kMaxPeriodCount)) {
-    user.periods.emplace_back();
+  SF_RETURN_IF_ERROR(refusal);
+  for (const auto& [owner, increase] : increases) {
+    Account& account = accounts_[owner];
+    account.reserved += increase;
+    const std::uint64_t end_offset = account.GetChargedSize(charge) + increase.byte_count;
+    if (charge.file != 0) account.charged_ends[charge.file] = end_offset;
   }
-  user.periods.back().end_time = TimePoint::max();
-  user.periods.back().amount += amount;
+  return QuotaReservation(*this, std::move(increases));
 }
 
-std::optional<TimePoint> QuotaTable::FindRefreshTime(std::uint32_t uid) {
+void QuotaTable::Release(QuotaOwner owner, const QuotaAmount& amount) {
   const std::scoped_lock lock(mutex_);
-  return users_[uid].refresh_time;
+  Account& account = accounts_[owner];
+  account.reserved.byte_count -= std::min(account.reserved.byte_count, amount.byte_count);
+  account.reserved.file_count -= amount.file_count;
+  if (account.periods.empty() || (account.periods.back().end_time != TimePoint::max() &&
+                                  account.periods.size() < kMaxPeriodCount)) {
+    account.periods.emplace_back();
+  }
+  account.periods.back().end_time = TimePoint::max();
+  account.periods.back().amount += amount;
 }
 
-bool QuotaTable::IsUnlimited(std::uint32_t uid) {
+std::optional<TimePoint> QuotaTable::FindRefreshTime(const QuotaOwners& owners) {
   const std::scoped_lock lock(mutex_);
-  const User& user = users_[uid];
-  return user.refresh_time && user.limits == QuotaAmount();
+  std::optional<TimePoint> time = TimePoint::max();
+  for (const QuotaOwner owner : owners) time = std::min(time, accounts_[owner].refresh_time);
+  return time;
 }
 
-void QuotaTable::NoteRefreshEnd(std::uint32_t uid, TimePoint now, bool has_succeeded) {
+QuotaOwners QuotaTable::SelectLimited(QuotaOwners owners) {
   const std::scoped_lock lock(mutex_);
-  std::optional<TimePoint>& refresh_time = users_[uid].refresh_time;
-  if (has_succeeded || refresh_time) refresh_time = now;
+  std::erase_if(owners, [&](QuotaOwner owner) { return accounts_[owner].limits == QuotaAmount(); });
+  return owners;
 }
 
-bool QuotaTable::TakeRefresh(std::uint32_t uid, TimePoint now) {
+void QuotaTable::NoteRefreshEnd(const QuotaOwners& owners, TimePoint now, bool has_succeeded) {
   const std::scoped_lock lock(mutex_);
-  User& user = users_[uid];
-  if (now < user.next_refresh_time) return false;
-  user.next_refresh_time = now + kQuotaRefreshInterval;
+  for (const QuotaOwner owner : owners) {
+    std::optional<TimePoint>& refresh_time = accounts_[owner].refresh_time;
+    if (has_succeeded || refresh_time) refresh_time = now;
+  }
+}
+
+bool QuotaTable::TakeRefresh(const QuotaOwners& owners, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  const auto is_due = [&](QuotaOwner owner) { return now >= accounts_[owner].next_refresh_time; };
+  if (std::ranges::none_of(owners, is_due)) return false;
+  for (const QuotaOwner owner : owners)
+    accounts_[owner].next_refresh_time = now + kQuotaRefreshInterval;
   return true;
 }
 
-GetQuotaRequest QuotaTable::BeginRefresh(std::uint32_t uid, TimePoint start_time) {
+GetQuotaRequest QuotaTable::BeginRefresh(const QuotaOwners& owners, TimePoint start_time) {
   const std::scoped_lock lock(mutex_);
-  User& user = users_[uid];
-  if (!user.periods.empty() && user.periods.back().end_time == TimePoint::max()) {
-    user.periods.back().end_time = start_time;
+  std::set<FileId> grown_files;
+  for (const QuotaOwner owner : owners) {
+    Account& account = accounts_[owner];
+    if (!account.periods.empty() && account.periods.back().end_time == TimePoint::max()) {
+      account.periods.back().end_time = start_time;
+    }
+    for (const auto& entry : std::exchange(account.charged_ends, {})) {
+      if (grown_files.size() < kMaxGrownFileCount) grown_files.insert(entry.first);
+    }
   }
-  GetQuotaRequest request{.uid = uid};
-  for (const auto& entry : std::exchange(user.charged_ends, {})) {
-    if (request.grown_files.size() < kMaxGrownFileCount) request.grown_files.push_back(entry.first);
-  }
-  return request;
+  return {.owners = owners, .grown_files = {grown_files.begin(), grown_files.end()}};
 }
 
-void QuotaTable::EndRefresh(const QuotaReply& reply, TimePoint start_time, bool is_exact) {
-  if (reply.users.size() != 1) return;
+void QuotaTable::EndRefresh(const OwnerQuota& quota, TimePoint start_time, bool is_exact) {
   const std::scoped_lock lock(mutex_);
-  User& user = users_[reply.users[0].uid];
-  user.limits = reply.users[0].limits;
+  Account& account = accounts_[quota.owner];
+  account.limits = quota.limits;
   // Without limits nothing is counted, and the first count under new limits has these charges.
   TimePoint counted_time =
-      user.limits == QuotaAmount() ? start_time - kEffectDelay : TimePoint::min();
-  if (reply.usage_age_ms) {
+      account.limits == QuotaAmount() ? start_time - kEffectDelay : TimePoint::min();
+  if (quota.usage_age_ms) {
     const TimePoint count_time =
-        is_exact ? start_time : start_time - std::chrono::milliseconds(*reply.usage_age_ms);
-    if (count_time < user.count_time) return;
-    user.count_time = count_time;
-    user.usage = reply.users[0].usage;
+        is_exact ? start_time : start_time - std::chrono::milliseconds(*quota.usage_age_ms);
+    if (count_time < account.count_time) return;
+    account.count_time = count_time;
+    account.usage = quota.usage;
     counted_time = is_exact ? count_time : count_time - kEffectDelay;
   }
-  std::erase_if(user.periods,
+  std::erase_if(account.periods,
                 [&](const Period& period) { return period.end_time <= counted_time; });
 }
 

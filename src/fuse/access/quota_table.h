@@ -11,10 +11,11 @@
 
 namespace stripeflow::mount {
 
-// A call that adds a file, or raises the size of `file` from `known_size` to `end_offset`.
+// A call that gives `owners` a file, or raises the size of `file` from `known_size` to
+// `end_offset`.
 struct QuotaCharge {
-  std::uint32_t uid = 0;
-  FileId file = 0;  // 0 for a new file.
+  QuotaOwners owners;
+  FileId file = 0;  // 0 for an additional file, whose size is `end_offset`.
   std::uint64_t known_size = 0;
   std::uint64_t end_offset = 0;
   bool is_append = false;  // `end_offset` then counts from the end of the file.
@@ -26,40 +27,43 @@ class QuotaTable;
 // call has had its effect.
 class QuotaReservation {
  public:
-  QuotaReservation() = default;
-  QuotaReservation(QuotaTable& table, std::uint32_t uid, QuotaAmount amount)
-      : table_(&table, Releaser{uid, amount}) {}
+  using Amounts = std::vector<std::pair<QuotaOwner, QuotaAmount>>;
 
-  // Takes over `other`. If that is of another user, it replaces this one.
+  QuotaReservation() = default;
+  QuotaReservation(QuotaTable& table, Amounts amounts)
+      : table_(&table, Releaser{std::move(amounts)}) {}
+
+  // Takes over `other`.
   void Merge(QuotaReservation other);
 
  private:
   struct Releaser {
     void operator()(QuotaTable* table) const;
-    std::uint32_t uid;
-    QuotaAmount amount;
+    Amounts amounts;
   };
 
   std::unique_ptr<QuotaTable, Releaser> table_{nullptr, Releaser{}};
 };
 
-// Estimates each user's usage from above: the last count of the metadata service, plus what this
+// Estimates each owner's usage from above: the last count of the metadata service, plus what this
 // mount has added since. Thread-safe.
 class QuotaTable {
  public:
-  // If the estimate would exceed a limit, it has no effect. It then returns EDQUOT if the last
-  // count alone does too, and otherwise EAGAIN.
+  // If an estimate would exceed a limit, it has no effect on any owner. It then returns EDQUOT if a
+  // last count alone does too, and otherwise EAGAIN.
   Result<QuotaReservation> TryCharge(const QuotaCharge& charge);
-  // When a refresh last ended, even with an error. Empty until one has succeeded.
-  std::optional<TimePoint> FindRefreshTime(std::uint32_t uid);
-  // False while the limits are unknown.
-  bool IsUnlimited(std::uint32_t uid);
-  void NoteRefreshEnd(std::uint32_t uid, TimePoint now, bool has_succeeded);
-  // Returns true for one caller in each kQuotaRefreshInterval, which must then refresh the user.
-  bool TakeRefresh(std::uint32_t uid, TimePoint now);
-  GetQuotaRequest BeginRefresh(std::uint32_t uid, TimePoint start_time);
-  // With `is_exact`, the count in `reply` began after `start_time`.
-  void EndRefresh(const QuotaReply& reply, TimePoint start_time, bool is_exact);
+  // The earliest time at which the last refresh of one of `owners` ended, even with an error. Empty
+  // until one has succeeded for each.
+  std::optional<TimePoint> FindRefreshTime(const QuotaOwners& owners);
+  // Omits the owners whose limits are unknown.
+  QuotaOwners SelectLimited(QuotaOwners owners);
+  void NoteRefreshEnd(const QuotaOwners& owners, TimePoint now, bool has_succeeded);
+  // Returns true if no caller has got that for one of `owners` within kQuotaRefreshInterval. The
+  // caller must then refresh them all.
+  bool TakeRefresh(const QuotaOwners& owners, TimePoint now);
+  GetQuotaRequest BeginRefresh(const QuotaOwners& owners, TimePoint start_time);
+  // With `is_exact`, the count in `quota` began after `start_time`.
+  void EndRefresh(const OwnerQuota& quota, TimePoint start_time, bool is_exact);
 
  private:
   friend class QuotaReservation;
@@ -69,7 +73,11 @@ class QuotaTable {
     TimePoint end_time = TimePoint::max();
     QuotaAmount amount;
   };
-  struct User {
+  struct Account {
+    QuotaAmount GetEstimate() const;
+    // The size of the file of `charge` for which this owner has been charged.
+    std::uint64_t GetChargedSize(const QuotaCharge& charge) const;
+
     QuotaAmount limits;
     QuotaAmount usage;
     TimePoint count_time = TimePoint::min();  // At or before the start of the count of `usage`.
@@ -81,10 +89,10 @@ class QuotaTable {
     std::map<FileId, std::uint64_t> charged_ends;
   };
 
-  void Release(std::uint32_t uid, const QuotaAmount& amount);
+  void Release(QuotaOwner owner, const QuotaAmount& amount);
 
   std::mutex mutex_;
-  std::map<std::uint32_t, User> users_;
+  std::map<QuotaOwner, Account> accounts_;
 };
 
 }  // namespace stripeflow::mount

@@ -12,6 +12,7 @@
 #include "fuse/names/moved_directories.h"
 #include "fuse/operations/data_operations.h"
 #include "fuse/operations/listing_prefetch.h"
+#include "fuse/operations/quota_operations.h"
 #include "protocol/write_time.h"
 
 namespace stripeflow::mount {
@@ -335,6 +336,8 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   shard.mount().hints().ForgetDirectory(id);
   const SetAttributesRequest update =
       MakeUpdate(id, attributes, fields, shard.link().meta().clock().GetUnixTimeNs());
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
+                         co_await ChargeNewOwners(shard, request.caller(), update));
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     co_return co_await TruncateAndReply(shard, request, update, attributes.st_size, handle_id);
   }

@@ -182,7 +182,7 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
   const ScopeExit close_if_cancelled([&] {
     if (request.is_pending()) CloseHandle(shard, handle.id);
   });
-  if (handle.can_write()) SF_CO_RETURN_IF_ERROR(co_await LoadQuota(shard, node->permissions().uid));
+  if (handle.can_write()) SF_CO_RETURN_IF_ERROR(co_await LoadQuotas(shard, *node));
   SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach());
   if (handle.can_read() && handle.can_write() && !node->has_all_page_copies) {
     if (node->backing.is_mapped()) co_await node->pages.Discard({});

@@ -93,8 +93,9 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
     shard.mount().GetNamespaceShard().Submit(
         Request(raw), RemoveNames, id, std::string(message.names.begin(), message.names.end()),
         message.are_directories != 0);
-  } else if (command == kGetQuotaIoctl) {
-    shard.Submit(Request(raw), GetQuota, ReadMessage<QuotaMessage>(input, input_size));
+  } else if (command == kGetUserQuotaIoctl || command == kGetGroupQuotaIoctl) {
+    const OwnerKind kind = command == kGetUserQuotaIoctl ? OwnerKind::kUser : OwnerKind::kGroup;
+    shard.Submit(Request(raw), GetQuota, kind, ReadMessage<QuotaMessage>(input, input_size));
   } else {
     fuse_reply_err(raw, ENOTTY);
   }

@@ -148,8 +148,7 @@ CreateRequest MakeCreateRequest(const Shard& shard, PathReference path, FileType
 }
 
 Task<Result<CreateReply>> SendCreate(Shard& shard, const CreateRequest& create) {
-  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
-                         co_await ChargeNewFile(shard, create.uid));
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation, co_await ChargeNewFile(shard, create));
   shard.mount().hints().ForgetDirectory(create.path.base);
   co_return co_await shard.link().CallMeta(create);
 }
@@ -171,8 +170,9 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference 
 
 Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t mode,
                       std::string symlink_target) {
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info,
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info,
                          co_await CreateFile(shard, request, path, mode, symlink_target));
+  shard.mount().directories().PrepareReply(info, shard.loop().Now());
   shard.mount().kernel_directories().RecordLookup(path, info);
   const fuse_entry_param entry = MakeEntry(info, 0);
   request.Reply(fuse_reply_entry, &entry);

@@ -1,5 +1,7 @@
 #include "fuse/operations/quota_operations.h"
 
+#include <sys/stat.h>
+
 #include "fuse/mount.h"
 #include "meta_client/quota_query.h"
 
@@ -9,61 +11,88 @@ namespace {
 // Older limits are read again before a charge. If that fails, they stay in force.
 constexpr Duration kLimitLifetime = 3s;
 constexpr Duration kRefreshTimeout = 2s;
-// How long a call waits for that if the user had no quota.
-constexpr Duration kUnlimitedUserTimeout = 250ms;
+// How long a call waits for that if its owners had no quota.
+constexpr Duration kUnlimitedOwnerTimeout = 250ms;
 // A count may include calls that the estimate has too. A call waits this long for them to finish.
 constexpr Duration kRecountTimeout = 3s;
 constexpr Duration kRecountDelay = 20ms;
 
-Task<Status> ReadQuota(Shard& shard, std::uint32_t uid, TimePoint deadline) {
-  QuotaTable& quotas = shard.mount().quotas();
-  const TimePoint start_time = shard.loop().Now();
-  const GetQuotaRequest request = quotas.BeginRefresh(uid, start_time);
-  SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply,
-                         co_await shard.link().meta().Call(request, deadline));
-  quotas.EndRefresh(reply, start_time, /*is_exact=*/false);
-  co_return Status();
+QuotaOwners ListFileOwners(const FileNode& node) {
+  return ListOwners(node.permissions().uid, node.permissions().gid);
 }
 
-Task<Status> RefreshQuota(Shard& shard, std::uint32_t uid) {
+// With `is_exact`, the usage is from a count that begins after this call.
+Task<Result<QuotaReply>> ReadQuotas(Shard& shard, QuotaOwners owners, TimePoint deadline,
+                                    bool is_exact) {
+  // A file counts until its release.
+  if (is_exact) co_await shard.mount().GetNamespaceShard().releases().WaitForReleases(shard.loop());
   QuotaTable& quotas = shard.mount().quotas();
-  const bool has_limits = quotas.FindRefreshTime(uid).has_value();
+  MetaClient& meta = shard.link().meta();
+  const TimePoint start_time = shard.loop().Now();
+  const GetQuotaRequest request = quotas.BeginRefresh(owners, start_time);
+  Task<Result<QuotaReply>> call =
+      is_exact ? FetchCurrentQuota(meta, request, deadline) : meta.Call(request, deadline);
+  SF_CO_ASSIGN_OR_RETURN(QuotaReply reply, co_await call);
+  if (reply.quotas.size() != owners.size()) {
+    co_return MakeError(EPROTO, "quota_count={} differs from owner_count={}", reply.quotas.size(),
+                        owners.size());
+  }
+  for (const OwnerQuota& quota : reply.quotas) quotas.EndRefresh(quota, start_time, is_exact);
+  co_return reply;
+}
+
+Task<Status> RefreshQuotas(Shard& shard, QuotaOwners owners) {
+  QuotaTable& quotas = shard.mount().quotas();
+  const bool has_limits = quotas.FindRefreshTime(owners).has_value();
   const TimePoint deadline =
       has_limits ? shard.loop().Now() + kRefreshTimeout : shard.link().GetDeadline();
-  const Status status = co_await ReadQuota(shard, uid, deadline);
-  quotas.NoteRefreshEnd(uid, shard.loop().Now(), status.ok());
+  const Status status = (co_await ReadQuotas(shard, owners, deadline, /*is_exact=*/false)).status();
+  quotas.NoteRefreshEnd(owners, shard.loop().Now(), status.ok());
   co_return has_limits ? Status() : status;
 }
 
-// `node` is null for a new file.
-Task<Result<QuotaReservation>> ChargeUser(Shard& shard, FileNode* node, QuotaCharge charge) {
+// Waits for a refresh only if the limits are older than kLimitLifetime.
+Task<Status> RefreshQuotasIfDue(Shard& shard, const QuotaOwners& owners) {
+  QuotaTable& quotas = shard.mount().quotas();
+  const TimePoint now = shard.loop().Now();
+  const bool is_refresh_due = quotas.TakeRefresh(owners, now);
+  const std::optional<TimePoint> refresh_time = quotas.FindRefreshTime(owners);
+  if (refresh_time < now - kLimitLifetime) {
+    const bool is_unlimited = refresh_time && quotas.SelectLimited(owners).empty();
+    const TimePoint deadline = is_unlimited ? now + kUnlimitedOwnerTimeout : TimePoint::max();
+    const Promise<Status> refresh = shard.RunDetached(RefreshQuotas(shard, owners));
+    co_return (co_await refresh.WaitUntil(deadline)).value_or(Status());
+  }
+  if (is_refresh_due) shard.RunDetached(RefreshQuotas(shard, owners));
+  co_return Status();
+}
+
+// `node` is null for an additional file. Otherwise it supplies the owners and the known size.
+Task<Result<QuotaReservation>> ChargeOwners(Shard& shard, FileNode* node, QuotaCharge charge) {
   QuotaTable& quotas = shard.mount().quotas();
   const auto try_charge = [&] {
     if (node != nullptr) charge.known_size = node->last_known_size;
     return quotas.TryCharge(charge);
   };
-  const TimePoint now = shard.loop().Now();
-  const bool is_refresh_due = quotas.TakeRefresh(charge.uid, now);
-  if (quotas.FindRefreshTime(charge.uid) < now - kLimitLifetime) {
-    const TimePoint deadline =
-        quotas.IsUnlimited(charge.uid) ? now + kUnlimitedUserTimeout : TimePoint::max();
-    const Promise<Status> refresh = shard.RunDetached(RefreshQuota(shard, charge.uid));
-    const std::optional<Status> status = co_await refresh.WaitUntil(deadline);
-    if (status) SF_CO_RETURN_IF_ERROR(*status);
-  } else if (is_refresh_due) {
-    shard.RunDetached(RefreshQuota(shard, charge.uid));
-  }
+  if (node != nullptr) charge.owners = ListFileOwners(*node);
+  SF_CO_RETURN_IF_ERROR(co_await RefreshQuotasIfDue(shard, charge.owners));
   Result<QuotaReservation> reservation = try_charge();
   if (reservation.ok()) co_return reservation;
   if (node != nullptr) {
     co_await node->write_behind.Drain();
-    // Other mounts may have raised the size already.
+    // Other mounts may have raised the size already, or changed an owner.
     SF_CO_RETURN_IF_ERROR(co_await node->QuerySize(shard.link().GetDeadline()));
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(node->id));
+    SF_CO_RETURN_IF_ERROR(shard.files().Update(info));
+    if (ListFileOwners(*node) != charge.owners)
+      co_return co_await ChargeOwners(shard, node, charge);
   }
+  const QuotaOwners limited_owners = quotas.SelectLimited(charge.owners);
   const TimePoint deadline = shard.loop().Now() + kRecountTimeout;
   while (true) {
     const bool is_last_count = shard.loop().Now() >= deadline;
-    SF_CO_RETURN_IF_ERROR(co_await FetchUserQuota(shard, charge.uid));
+    SF_CO_RETURN_IF_ERROR(
+        co_await ReadQuotas(shard, limited_owners, shard.link().GetDeadline(), /*is_exact=*/true));
     reservation = try_charge();
     if (reservation.status().code() != EAGAIN) co_return reservation;
     if (is_last_count) co_return Status(EDQUOT, reservation.status().message());
@@ -73,41 +102,64 @@ Task<Result<QuotaReservation>> ChargeUser(Shard& shard, FileNode* node, QuotaCha
 
 }  // namespace
 
-Task<Status> LoadQuota(Shard& shard, std::uint32_t uid) {
-  if (shard.mount().quotas().FindRefreshTime(uid)) co_return Status();
-  co_return co_await RefreshQuota(shard, uid);
+Task<Status> LoadQuotas(Shard& shard, const FileNode& node) {
+  const QuotaOwners owners = ListFileOwners(node);
+  if (shard.mount().quotas().FindRefreshTime(owners)) co_return Status();
+  co_return co_await RefreshQuotas(shard, owners);
 }
 
-Task<Result<QuotaReservation>> ChargeNewFile(Shard& shard, std::uint32_t uid) {
-  return ChargeUser(shard, nullptr, {uid});
+Task<Result<QuotaReservation>> ChargeNewFile(Shard& shard, const CreateRequest& create) {
+  // The kernel has just checked them, so they are rarely missing.
+  std::optional<Permissions> parent = shard.mount().directories().Find(create.path.base);
+  if (!parent) {
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(create.path.base));
+    parent = Permissions::FromFile(info);
+  }
+  const std::uint32_t gid = (parent->mode & S_ISGID) != 0 ? parent->gid : create.gid;
+  QuotaCharge charge{ListOwners(create.uid, gid)};
+  co_return co_await ChargeOwners(shard, nullptr, std::move(charge));
 }
 
 Task<Result<QuotaReservation>> ChargeSize(Shard& shard, FileNode& node, std::uint64_t end_offset) {
   if (end_offset <= node.last_known_size) co_return QuotaReservation();
-  const QuotaCharge charge{
-      .uid = node.permissions().uid, .file = node.id, .end_offset = end_offset};
-  co_return co_await ChargeUser(shard, &node, charge);
+  QuotaCharge charge{.file = node.id, .end_offset = end_offset};
+  co_return co_await ChargeOwners(shard, &node, std::move(charge));
 }
 
 Task<Result<QuotaReservation>> ChargeAppend(Shard& shard, FileNode& node, std::uint64_t size) {
-  return ChargeUser(
-      shard, &node,
-      {.uid = node.permissions().uid, .file = node.id, .end_offset = size, .is_append = true});
+  return ChargeOwners(shard, &node, {.file = node.id, .end_offset = size, .is_append = true});
 }
 
-Task<Result<UserQuota>> FetchUserQuota(Shard& shard, std::uint32_t uid) {
-  // A file counts until its release.
-  co_await shard.mount().GetNamespaceShard().releases().WaitForReleases(shard.loop());
-  QuotaTable& quotas = shard.mount().quotas();
-  const TimePoint start_time = shard.loop().Now();
-  Task<Result<QuotaReply>> fetch = FetchCurrentQuota(
-      shard.link().meta(), quotas.BeginRefresh(uid, start_time), shard.link().GetDeadline());
-  SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply, co_await fetch);
-  if (reply.users.size() != 1) {
-    co_return MakeError(EPROTO, "the quota of uid={} has user_count={}", uid, reply.users.size());
+Task<Result<QuotaReservation>> ChargeNewOwners(Shard& shard, const fuse_ctx& caller,
+                                               const SetAttributesRequest& update) {
+  QuotaCharge charge;
+  if (update.uid) charge.owners.push_back({OwnerKind::kUser, *update.uid});
+  if (update.gid) charge.owners.push_back({OwnerKind::kGroup, *update.gid});
+  if (charge.owners.empty() || caller.uid == 0) co_return QuotaReservation();
+  SF_CO_RETURN_IF_ERROR(co_await RefreshQuotasIfDue(shard, charge.owners));
+  charge.owners = shard.mount().quotas().SelectLimited(charge.owners);
+  if (charge.owners.empty()) co_return QuotaReservation();
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(update.file));
+  for (const QuotaOwner owner : ListOwners(info.uid, info.gid)) std::erase(charge.owners, owner);
+  if (charge.owners.empty()) co_return QuotaReservation();
+  if (info.type == FileType::kRegular) {
+    SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+    co_await node->write_behind.Drain();
+    SF_CO_RETURN_IF_ERROR(co_await node->QuerySize(shard.link().GetDeadline()));
+    charge.end_offset = node->queried_size();
   }
-  quotas.EndRefresh(reply, start_time, /*is_exact=*/true);
-  co_return reply.users[0];
+  co_return co_await ChargeOwners(shard, nullptr, std::move(charge));
+}
+
+Task<Result<OwnerQuota>> FetchQuota(Shard& shard, QuotaOwner owner, bool counts_unlimited) {
+  const QuotaOwners owners(1, owner);
+  const TimePoint deadline = shard.link().GetDeadline();
+  SF_CO_ASSIGN_OR_RETURN(QuotaReply reply,
+                         co_await ReadQuotas(shard, owners, deadline, counts_unlimited));
+  if (!counts_unlimited && reply.quotas[0].limits != QuotaAmount()) {
+    SF_CO_ASSIGN_OR_RETURN(reply, co_await ReadQuotas(shard, owners, deadline, /*is_exact=*/true));
+  }
+  co_return reply.quotas[0];
 }
 
 }  // namespace stripeflow::mount

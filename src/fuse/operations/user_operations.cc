@@ -43,12 +43,17 @@ Task<Status> SetWriteBehind(Shard& shard, Request& request, FileId id, WriteBehi
   return ApplyUpdate(shard, request, {.file = id, .uses_write_behind = message.is_enabled != 0});
 }
 
-Task<Status> GetQuota(Shard& shard, Request& request, QuotaMessage message) {
-  const uid_t caller_uid = request.caller().uid;
-  if (caller_uid != 0 && caller_uid != message.uid) {
-    co_return MakeError(EPERM, "uid={} cannot see the quota of uid={}", caller_uid, message.uid);
+Task<Status> GetQuota(Shard& shard, Request& request, OwnerKind kind, QuotaMessage message) {
+  const Caller caller = DescribeCaller(request.caller());
+  const QuotaOwner owner{kind, message.id};
+  const bool is_own =
+      kind == OwnerKind::kUser ? caller.uid == owner.id : IsMember(caller, owner.id);
+  if (caller.uid != 0 && !is_own) {
+    co_return MakeError(EPERM, "uid={} cannot see the quota of {}={}", caller.uid,
+                        owner.GetIdName(), owner.id);
   }
-  SF_CO_ASSIGN_OR_RETURN(const UserQuota quota, co_await FetchUserQuota(shard, message.uid));
+  SF_CO_ASSIGN_OR_RETURN(const OwnerQuota quota,
+                         co_await FetchQuota(shard, owner, message.skips_unlimited == 0));
   message.byte_count = quota.usage.byte_count;
   message.byte_limit = quota.limits.byte_count;
   message.file_count = quota.usage.file_count;

@@ -13,6 +13,12 @@ Revision FindRevision(const std::map<FileId, Revision>& revisions, FileId first_
 
 }  // namespace
 
+bool FileRecordCache::Record::BelongsTo(const std::set<Subject>& subjects) const {
+  return subjects.contains(std::nullopt) ||
+         std::ranges::any_of(ListOwners(uid, gid),
+                             [&](QuotaOwner owner) { return subjects.contains(owner); });
+}
+
 Task<Status> FileRecordCache::Update(const std::set<Subject>& subjects) {
   for (const Subject subject : subjects) AddSubject(subject);
   SF_CO_ASSIGN_OR_RETURN(const RevisionMap revisions, co_await ReadRevisions());
@@ -62,9 +68,10 @@ Task<Status> FileRecordCache::LoadRecords(KeyRange keys, const RevisionMap& revi
       SF_CO_ASSIGN_OR_RETURN(FileInfo file, DecodeValue<FileInfo>(entry));
       keys.key = GetNextKey(entry.key);
       Range& range = loaded[file.id / kFileRangeSize * kFileRangeSize];
-      range.owners.insert(file.uid);
-      if (!subjects_.contains(file.uid) && !subjects_.contains(std::nullopt)) continue;
-      range.records.push_back({file.id, entry.revision, file.uid, file.parent == 0});
+      for (const QuotaOwner owner : ListOwners(file.uid, file.gid)) range.owners.insert(owner);
+      const Record record{file.id, entry.revision, file.uid, file.gid, file.parent == 0};
+      if (!record.BelongsTo(subjects_)) continue;
+      range.records.push_back(record);
       if (file.type != FileType::kRegular) continue;
       std::weak_ptr<const Layout>& known = layouts_[EncodeValue(file.layout)];
       known = range.records.back().layout =

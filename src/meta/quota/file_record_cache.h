@@ -14,20 +14,23 @@ namespace stripeflow::meta {
 // ids whose key in kFileRanges has changed. Only one call may run at a time.
 class FileRecordCache {
  public:
-  // One uid, or every user.
-  using Subject = std::optional<std::uint32_t>;
+  // One owner, or all of them.
+  using Subject = std::optional<QuotaOwner>;
 
   struct Record {
     FileId id = 0;
     Revision revision = 0;
     std::uint32_t uid = 0;
+    std::uint32_t gid = 0;
     bool is_orphan = false;
     std::shared_ptr<const Layout> layout;  // Null unless it is a regular file.
+
+    bool BelongsTo(const std::set<Subject>& subjects) const;
   };
   struct Range {
-    Revision revision = 0;           // Of its key before the records were read, or 0 without one.
-    std::set<std::uint32_t> owners;  // Of all its files.
-    std::vector<Record> records;     // By id, of the subjects so far.
+    Revision revision = 0;        // Of its key before the records were read, or 0 without one.
+    std::set<QuotaOwner> owners;  // Of all its files.
+    std::vector<Record> records;  // By id, of the subjects so far.
   };
 
   explicit FileRecordCache(KeyValueStore& store) : store_(store) {}

@@ -6,7 +6,7 @@
 
 namespace stripeflow::meta {
 
-// Stores the limits of users, and reports them with their usage.
+// Stores the limits of users and groups, and reports them with their usage.
 class QuotaManager {
  public:
   // The size queries get their cluster view from the service at `own_address`.
@@ -17,10 +17,13 @@ class QuotaManager {
   static Task<Result<EmptyReply>> Set(Operation& operation, const SetQuotaRequest& request);
 
  private:
-  using LimitTable = std::map<std::uint32_t, QuotaAmount>;
+  using LimitTable = std::map<QuotaOwner, QuotaAmount>;
 
-  // Returns the stored limits of `subject`, and the default ones.
-  Task<Result<LimitTable>> ReadLimits(UsageCounter::Subject subject);
+  // Returns the stored limits of the owners in `request`, and the default ones.
+  Task<Result<LimitTable>> ReadLimits(const GetQuotaRequest& request);
+  // Returns the quotas of the owners in `request`, with the usage from the last counts.
+  std::vector<OwnerQuota> ListQuotas(const GetQuotaRequest& request,
+                                     const LimitTable& limits) const;
   Task<Result<std::uint64_t>> QuerySize(const UsageCounter::Record& file);
   Task<Result<std::vector<TimePoint>>> QueryChanges(
       ServerId server, const std::vector<const UsageCounter::Record*>& files);

@@ -52,6 +52,8 @@ void UsageCounter::NoteGrownFiles(const std::vector<FileId>& files) {
 }
 
 Task<> UsageCounter::RunScans() {
+  // The owners of one request share a scan.
+  co_await SleepFor(loop_, Duration::zero());
   while (!next_scan_.subjects.empty()) {
     Scan& scan = running_scan_.emplace(std::exchange(next_scan_, {}));
     scan.start_time = loop_.Now();
@@ -95,8 +97,7 @@ Task<Status> UsageCounter::CountPage(Scan& scan, const std::vector<Record>& reco
   std::vector<const Record*> files;
   for (const Record& record : records) {
     if (scan.grown_files.contains(record.id)) sizes_[record.id].revision = 0;
-    if (!scan.subjects.contains(record.uid) && !scan.subjects.contains(std::nullopt)) continue;
-    files.push_back(&record);
+    if (record.BelongsTo(scan.subjects)) files.push_back(&record);
   }
   // A write changes no record, so only the servers know which cached sizes are current.
   std::map<ServerId, std::vector<const Record*>> cached_files_by_server;
@@ -160,7 +161,7 @@ Task<Status> UsageCounter::CountFile(Scan& scan, const Record& file) {
     }
     amount.byte_count = cached.size;
   }
-  scan.usage[file.uid] += amount;
+  for (const QuotaOwner owner : ListOwners(file.uid, file.gid)) scan.usage[owner] += amount;
   co_return Status();
 }
 

@@ -10,7 +10,7 @@
 
 namespace stripeflow::meta {
 
-// Counts the files and bytes of users on demand, from a cache of the file records. Sizes come from
+// Counts the files and bytes of owners on demand, from a cache of the file records. Sizes come from
 // the storage servers, and are asked again only for files that may have changed. No mutation and no
 // write waits for a count or updates a counter (journal/quotas.md).
 class UsageCounter {
@@ -24,7 +24,7 @@ class UsageCounter {
 
   struct Count {
     TimePoint start_time;
-    std::map<std::uint32_t, QuotaAmount> usage;  // By uid.
+    std::map<QuotaOwner, QuotaAmount> usage;
   };
 
   UsageCounter(EventLoop& loop, KeyValueStore& store, SizeQuery query_size,
@@ -56,7 +56,7 @@ class UsageCounter {
     std::set<Subject> subjects;
     std::set<FileId> grown_files;
     std::set<ServerId> silent_servers;  // Each delays a scan by one timeout at most.
-    std::map<std::uint32_t, QuotaAmount> usage;
+    std::map<QuotaOwner, QuotaAmount> usage;
   };
 
   Task<> RunScans();

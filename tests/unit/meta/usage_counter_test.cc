@@ -8,6 +8,8 @@ namespace {
 
 using Record = UsageCounter::Record;
 
+constexpr QuotaOwner kUser{OwnerKind::kUser, 7};
+
 class UsageCounterTest : public MetaFixture {
  protected:
   void Commit(Transaction transaction) {
@@ -50,8 +52,8 @@ TEST_F(UsageCounterTest, CountsStayExactOverPagesAndAskOnlyForChangedFiles) {
     Commit(transaction);
   };
   const auto count_usage = [&] {
-    RunTask(counter.WaitForCount(7, simulator_.Now(), GetDeadline()));
-    return counter.FindCount(7)->usage.at(7);
+    RunTask(counter.WaitForCount(kUser, simulator_.Now(), GetDeadline()));
+    return counter.FindCount(kUser)->usage.at(kUser);
   };
   change_files(1000, 4000, /*deletes=*/false);
   change_files(10'000, 14'000, /*deletes=*/false);
@@ -79,9 +81,10 @@ TEST_F(UsageCounterTest, LaterCountsReadOnlyTheRangesThatHaveChanged) {
     return Put{kFiles.GetKey(id), EncodeValue(FileInfo{.id = id, .uid = uid, .parent = 1})};
   };
   const auto count_files = [&](std::uint32_t uid) {
+    const QuotaOwner user{OwnerKind::kUser, uid};
     store.returned_count = 0;
-    RunTask(counter.WaitForCount(uid, simulator_.Now(), GetDeadline()));
-    return counter.FindCount(uid)->usage.at(uid).file_count;
+    RunTask(counter.WaitForCount(user, simulator_.Now(), GetDeadline()));
+    return counter.FindCount(user)->usage.at(user).file_count;
   };
   // As an earlier format has stored them, with 100 files in each range.
   Transaction old_files;
@@ -100,6 +103,29 @@ TEST_F(UsageCounterTest, LaterCountsReadOnlyTheRangesThatHaveChanged) {
   EXPECT_LE(store.returned_count, 110);
 }
 
+TEST_F(UsageCounterTest, AGroupCountsTheFilesOfAllItsUsers) {
+  UsageCounter counter(
+      services_[0].process->loop(), *services_[0].store,
+      [](const Record& file) { return ReturnSize(file.id); },
+      [](ServerId /*server*/, const auto& files) { return ReportChanges(files, 0); });
+  const auto store_file = [&](FileId id, std::uint32_t uid, std::uint32_t gid) {
+    const FileInfo file{.id = id, .uid = uid, .gid = gid, .parent = 1};
+    Commit({.puts = {{kFiles.GetKey(id), EncodeValue(file)}}});
+  };
+  const auto count_usage = [&](QuotaOwner owner) {
+    RunTask(counter.WaitForCount(owner, simulator_.Now(), GetDeadline()));
+    return counter.FindCount(owner)->usage.at(owner);
+  };
+  store_file(100, 7, 8);
+  store_file(200, 8, 7);
+  store_file(4000, 9, 7);
+  EXPECT_EQ(count_usage(kUser), (QuotaAmount{100, 1}));
+  EXPECT_EQ(count_usage({OwnerKind::kGroup, 7}), (QuotaAmount{4200, 2}));
+  store_file(200, 8, 8);
+  EXPECT_EQ(count_usage({OwnerKind::kGroup, 7}), (QuotaAmount{4000, 1}));
+  EXPECT_EQ(count_usage({OwnerKind::kGroup, 8}), (QuotaAmount{300, 2}));
+}
+
 TEST_F(UsageCounterTest, ARemovedFileCountsOnlyIfItStaysOpen) {
   KeyValueStore& store = *services_[0].store;
   UsageCounter counter(
@@ -111,13 +137,13 @@ TEST_F(UsageCounterTest, ARemovedFileCountsOnlyIfItStaysOpen) {
   }
   Commit(creation);
   const TimePoint start_time = simulator_.Now();
-  counter.RequestCount(7, start_time);
+  counter.RequestCount(kUser, start_time);
   simulator_.RunFor(100ms);
   Transaction release;
   release.deletions.push_back({kFiles.GetKey(1000)});
   Commit(release);
-  RunTask(counter.WaitForCount(7, start_time, GetDeadline()));
-  EXPECT_EQ(counter.FindCount(7)->usage.at(7), (QuotaAmount{2000, 1}));
+  RunTask(counter.WaitForCount(kUser, start_time, GetDeadline()));
+  EXPECT_EQ(counter.FindCount(kUser)->usage.at(kUser), (QuotaAmount{2000, 1}));
 }
 
 }  // namespace
