@@ -112,6 +112,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Upgrades, restores and lost etcd members](upgrade-and-restore.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Draining a server](draining.md)
+- [Packages for Rocky Linux](portable-packages.md)
 
 ## Bugs
 
