@@ -108,6 +108,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Isolating the control plane](control-plane.md)
 - [Commands that act on ids, and permissions in the transaction](acting-on-ids.md)
 - [Quotas, hard links and load by job](quotas.md)
+- [Group quotas](group-quotas.md)
 - [Starting a cluster on one host](local-cluster.md)
 - [Upgrades, restores and lost etcd members](upgrade-and-restore.md)
 - [Rolling upgrades](rolling-upgrades.md)
