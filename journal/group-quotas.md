@@ -47,3 +47,6 @@ Calls to the metadata service by one user in a setgid directory of another group
 | `ls -l` of 1,300 names | `lookup` | 3,986; 3,965 | 3,939; 3,986 |
 
 The first create of a user or group that the mount has not seen for 3 s waits for one request, as that of a user did before.
+
+An independent test made 3,750 random calls of three users on two mounts, with killed services between its phases, and compared them with ext4 and a model.
+It found no wrong `EDQUOT`, and exact counts, also after a restore of etcd and a drain. It confirmed that the gap after `chgrp` above has no bound in time.

@@ -27,4 +27,4 @@ etcd is a separate RPM with `/usr/bin/etcd`, since the runbooks call `etcdctl`, 
 It starts four servers, mounts through the helper, writes a checkpoint under `run`, kills a server, verifies the checkpoint before and after that server's restart, and runs the C example. It passed.
 The first attempt failed because Debian's `jq` needs glibc 2.35, which shows that the host's glibc is out of reach.
 
-Not tested: a real Rocky Linux host, and with it Linux 5.14, SELinux, its systemd, `dnf` and its `fusermount3`. The test used Linux 6.18.
+Not tested: a real Rocky Linux host, and with it Linux 5.14, SELinux, its systemd, `dnf` and its `fusermount3`. The test used Linux 7.3.

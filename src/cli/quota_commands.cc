@@ -181,7 +181,12 @@ class ShowQuotaCommand final : public Command {
     QuotaMessage message{owner.id, skips_unlimited ? 1U : 0U};
     const unsigned command =
         owner.kind == OwnerKind::kUser ? kGetUserQuotaIoctl : kGetGroupQuotaIoctl;
-    SF_RETURN_IF_ERROR(CallMountIoctl(path_, command, &message, "read the quota of"));
+    const Status status = CallMountIoctl(path_, command, &message, "read the quota of");
+    if (status.code() == EPERM) {
+      return MakeError(EPERM, "only root may see the quota of {} {}, which is not yours",
+                       GetKindName(owner.kind), FormatOwner(owner));
+    }
+    SF_RETURN_IF_ERROR(status);
     const QuotaAmount limits{message.byte_limit, message.file_limit};
     if (!skips_unlimited || limits != QuotaAmount())
       quotas_.push_back({owner, limits, {message.byte_count, message.file_count}});
