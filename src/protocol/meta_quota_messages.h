@@ -26,7 +26,7 @@ enum class OwnerKind : std::uint8_t { kUser, kGroup };
 struct QuotaOwner {
   OwnerKind kind = OwnerKind::kUser;
   std::uint32_t id = 0;
-  auto operator<=>(const QuotaOwner&) const = default;
+  auto operator<=>(const QuotaOwner&) const = default;  // NOLINT(modernize-use-nullptr)
   SF_FIELDS(kind, id)
 
   const char* GetIdName() const { return kind == OwnerKind::kUser ? "uid" : "gid"; }
