@@ -20,6 +20,9 @@ Refusing a fixed number of lookups would not do, since other threads' revalidati
 **A replaced target.** If the kernel's entry of the target is outdated, it sends two lookups for it, and the first displaced the saved lookup of the source. An independent model-run record found that:
 24 of 300 races succeeded twice. The mount now compares with the thread's last lookup of another name.
 
+**A second hard link.** A lookup read the entry and then the file's record, and noticed a rename in between only for a file with one name. It could thus return the old name with the new revision, which hid the rename:
+5 to 10 of 600 races succeeded twice. It now reads such an entry again, which costs a round trip to etcd only if no hint predicted both keys. `LinkTest.ALookupOfALinkDoesNotReturnTheRecordFromAfterItsRename` covers it.
+
 **Cost:** The mount keeps each thread's last lookup for 10 minutes, and for hidden callers each file's. An `O_PATH` open sends no request, so a hidden caller's first one after another host's rename
 gives a descriptor whose calls fail with `ESTALE`.
 

@@ -121,10 +121,13 @@ Task<Result<FileInfo>> ReadFile(Operation& operation, const PathReference& path,
   if (resolved.id == 0) co_return MakePathError(ENOENT, path);
   Result<FileInfo> file = co_await ReadFile(operation, resolved.id);
   if (resolved.name.empty()) co_return file;
-  const bool has_lost_name = file.ok()
-                                 ? file->other_link_count == 0 && !IsRecordedName(*file, resolved)
-                                 : file.status().code() == ESTALE;
-  if (has_lost_name) co_return MakeConflictError();
+  if (file.status().code() == ESTALE) co_return MakeConflictError();
+  if (!file.ok() || IsRecordedName(*file, resolved)) co_return file;
+  if (file->other_link_count == 0) co_return MakeConflictError();
+  // The record does not list its other links, and may be newer than the entry.
+  const std::string key = kEntries.GetKey(resolved.parent, resolved.name);
+  SF_CO_ASSIGN_OR_RETURN(const auto entry, co_await ReadValue<EntryRecord>(operation.store(), key));
+  if (entry.value.id != resolved.id) co_return MakeConflictError();
   co_return file;
 }
 

@@ -1,3 +1,4 @@
+#include "base/task_group.h"
 #include "protocol/migration_messages.h"
 #include "unit/meta/meta_fixture.h"
 
@@ -89,6 +90,30 @@ TEST_F(LinkTest, ADelayedUnlinkDoesNotRemoveANameThatWasLinkedAgain) {
   ASSERT_EQ(Remove("/b"), 0);
   ASSERT_EQ(Link(id, "/b"), 0);
   EXPECT_EQ(GetCode(delayed), kPreconditionError);
+}
+
+// The mount detects a concurrent rename by the `entry_revision` of its two lookups.
+TEST_F(LinkTest, ALookupOfALinkDoesNotReturnTheRecordFromAfterItsRename) {
+  const auto renamer = StartClient("renamer", 0);
+  const auto reader = StartClient("reader", 1);
+  const auto look_up_later = [&](LookupRequest lookup, Duration delay) -> Task<Result<FileInfo>> {
+    co_await SleepFor(reader->process.loop(), delay);
+    co_return co_await reader->meta.Call(lookup, GetDeadline());
+  };
+  std::set<int> codes;
+  for (int round = 0; round < 400; ++round) {
+    const std::string name = fmt::format("/{}", round);
+    const LinkRequest link{Create(name)->id, {.path = name + ".queued"}};
+    const Revision revision = RunTask(renamer->meta.Call(link, GetDeadline()))->entry_revision;
+    RunningTask<Result<FileInfo>> lookup(reader->process.loop(),
+                                         look_up_later({.path = link.path}, round * 10us));
+    const RenameRequest rename{.source = link.path, .target = {.path = name + ".claimed"}};
+    ASSERT_TRUE(RunTask(renamer->meta.Rename(rename, GetDeadline())).ok());
+    const Result<FileInfo> found = RunTask(lookup.Wait());
+    codes.insert(found.status().code());
+    ASSERT_TRUE(!found.ok() || found->entry_revision == revision) << round;
+  }
+  EXPECT_THAT(codes, testing::ElementsAre(0, ENOENT));
 }
 
 TEST_F(LinkTest, ConcurrentLinksAndUnlinksKeepTheCount) {
