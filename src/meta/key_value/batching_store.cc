@@ -9,6 +9,10 @@ namespace {
 
 constexpr std::size_t kMaxWorkerCount = 2;
 constexpr std::size_t kMaxBatchByteCount = 512 * kKiB;
+// The members of a failed write up to this size run alone, which takes one round trip less.
+constexpr std::size_t kMaxUnseparatedBatchSize = 8;
+// So does a transaction after this many failed batches, since their cause may be in a lower store.
+constexpr std::size_t kMaxFailedBatchCount = 3;
 
 bool IsPureRead(const Transaction& transaction) {
   return transaction.comparisons.empty() && !transaction.has_writes();
@@ -29,6 +33,12 @@ std::size_t CountValueBytes(const Transaction& transaction) {
   std::size_t size = 0;
   for (const Put& put : transaction.puts) size += put.value.size();
   return size;
+}
+
+bool IsSatisfied(const Comparison& comparison, const RangeResult& key) {
+  if (key.entries.empty()) return comparison.revision == 0;
+  return comparison.revision == Comparison::kAnyExisting ||
+         comparison.revision == key.entries[0].revision;
 }
 
 // Builds one transaction with the effect of several in sequence. It refers to their strings.
@@ -142,13 +152,45 @@ Task<> BatchingStore::ExecuteWrites(Batch batch) {
   const Result<TransactionResult> result = co_await store_.Execute(merger.Build());
   const bool is_cause_unknown = result.ok() && !result->is_applied &&
                                 std::count(is_merged.begin(), is_merged.end(), true) > 1;
+  Batch failed_batch;
   for (std::size_t index = 0; index < batch.size(); ++index) {
     if (!is_merged[index]) {
       batch[index].result.Set(TransactionResult());
     } else if (is_cause_unknown) {
-      tasks_.Spawn(ExecuteAlone(std::move(batch[index])));
+      failed_batch.push_back(std::move(batch[index]));
     } else {
       batch[index].result.Set(result);
+    }
+  }
+  if (failed_batch.size() > kMaxUnseparatedBatchSize)
+    co_return co_await SeparateConflicts(std::move(failed_batch));
+  for (Request& request : failed_batch) tasks_.Spawn(ExecuteAlone(std::move(request)));
+}
+
+// A transaction whose comparison fails at this read would not have been applied then.
+Task<> BatchingStore::SeparateConflicts(Batch batch) {
+  Transaction read;
+  std::map<std::string, std::size_t> indexes;
+  for (const Request& request : batch) {
+    for (const Comparison& comparison : request.transaction.comparisons) {
+      if (indexes.try_emplace(comparison.key, read.reads.size()).second)
+        read.reads.push_back({comparison.key});
+    }
+  }
+  const Result<TransactionResult> result = co_await store_.Execute(std::move(read));
+  const auto is_satisfied = [&](const Comparison& comparison) {
+    return IsSatisfied(comparison, result->ranges[indexes.at(comparison.key)]);
+  };
+  std::size_t queued_count = 0;
+  for (Request& request : batch) {
+    if (!result.ok()) {
+      request.result.Set(result.status());
+    } else if (!std::ranges::all_of(request.transaction.comparisons, is_satisfied)) {
+      request.result.Set(TransactionResult());
+    } else if (++request.failed_batch_count == kMaxFailedBatchCount) {
+      tasks_.Spawn(ExecuteAlone(std::move(request)));
+    } else {
+      writes_.requests.insert(writes_.requests.begin() + queued_count++, std::move(request));
     }
   }
 }

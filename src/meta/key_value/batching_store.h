@@ -24,6 +24,7 @@ class BatchingStore final : public KeyValueStore {
   struct Request {
     Transaction transaction;
     Promise<Result<TransactionResult>> result;
+    std::size_t failed_batch_count = 0;
   };
   using Batch = std::vector<Request>;
   struct Queue {
@@ -35,6 +36,8 @@ class BatchingStore final : public KeyValueStore {
   Task<> DrainQueue(Queue& queue);
   Task<> ExecuteReads(Batch batch);
   Task<> ExecuteWrites(Batch batch);
+  // For the members of a merged write that was not applied.
+  Task<> SeparateConflicts(Batch batch);
   Task<> ExecuteAlone(Request request);
 
   EventLoop& loop_;

@@ -50,6 +50,34 @@ TEST_F(MetadataOverloadTest, QueuedRequestsAreNotCopiedToOtherServices) {
   EXPECT_LT(executed_count, kCallCount * 5 / 4);
 }
 
+TEST_F(MetadataOverloadTest, AConflictDoesNotSplitItsBatchIntoSingleTransactions) {
+  constexpr std::size_t kFileCount = 1000;
+  constexpr std::size_t kTakenNameStep = 100;
+  StartServers(2);
+  const auto client = StartClient("creator", 0);
+  const auto other_client = StartClient("other", 1);
+  const auto make_request = [](std::size_t index) {
+    return CreateRequest{.path = {kRootDirectoryId, std::to_string(index)}};
+  };
+  ASSERT_TRUE(RunTask(client->meta.Call(make_request(kFileCount), GetDeadline())).ok());
+  std::vector<Task<Result<CreateReply>>> calls;
+  for (std::size_t index = 0; index < kFileCount; ++index) {
+    // The first service remembers that the name is absent.
+    const LookupRequest lookup{.path = make_request(index).path};
+    ASSERT_FALSE(RunTask(client->meta.Call(lookup, GetDeadline())).ok());
+    calls.push_back(client->meta.Call(make_request(index), GetDeadline()));
+  }
+  for (std::size_t index = 0; index < kFileCount; index += kTakenNameStep)
+    ASSERT_TRUE(RunTask(other_client->meta.Call(make_request(index), GetDeadline())).ok());
+  constexpr std::string_view kWriteCount = "etcd_latency_seconds_count{direction=\"write\"}";
+  const std::size_t initial_count = SumMetric(kWriteCount);
+  const std::vector<Result<CreateReply>> replies = RunTask(WhenAll(std::move(calls)));
+  for (std::size_t index = 0; index < kFileCount; ++index)
+    EXPECT_EQ(replies[index].status().code(), index % kTakenNameStep == 0 ? EEXIST : 0) << index;
+  EXPECT_LT(SumMetric(kWriteCount) - initial_count, kFileCount / 10);
+  EXPECT_EQ(ListNames("/").size(), kFileCount + 1);
+}
+
 TEST_F(MetadataOverloadTest, AHeartbeatDoesNotWaitBehindCreates) {
   constexpr Duration kMaxTransactionTime = 100ms;
   StartServers(2);
