@@ -123,10 +123,11 @@ TEST(UsageTest, AnUnreachableClusterOrAWrongKeyIsAnError) {
 
 TEST(UsageTest, AnOpenFileGivesAnErrorAfterAChangeOfKeys) {
   const TestCluster cluster({"--servers", "1"});
-  // No other process takes a port on the loopback address of the metadata service.
+  // No other test has the loopback address of the metadata service. Open MPI listens on all
+  // addresses, at ports from 1024.
   const std::string meta_address =
       GetValue(ConfigFile::Load(cluster.GetConfigPath())).GetList("meta").at(0);
-  const std::string address = GetValue(SplitAddress(meta_address)).host + ":1025";
+  const std::string address = GetValue(SplitAddress(meta_address)).host + ":9025";
   cluster.Stop(Server(0));
   cluster.Start(Server(0), {"--listen", address});
   cluster.Up();
