@@ -1,7 +1,7 @@
 #include "protocol/meta_membership_messages.h"
 
+#include <algorithm>
 #include <iterator>
-#include <set>
 #include <utility>
 
 namespace stripeflow {
@@ -24,11 +24,13 @@ ClusterView ClusterView::ApplyUpdate(ClusterView update) const {
 }
 
 std::size_t ClusterView::CountDomains() const {
-  std::set<DomainId> domains;
+  std::vector<DomainId> domains;
+  domains.reserve(servers.size());
   for (const ServerInfo& server : servers) {
-    if (!server.shard.is_retired) domains.insert(server.GetDomain());
+    if (!server.shard.is_retired) domains.push_back(server.GetDomain());
   }
-  return domains.size();
+  std::ranges::sort(domains);
+  return std::unique(domains.begin(), domains.end()) - domains.begin();
 }
 
 }  // namespace stripeflow

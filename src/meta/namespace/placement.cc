@@ -42,7 +42,10 @@ void RemoveFullServers(const ClusterView& view, std::size_t stripe_count,
 void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candidates,
                        Layout& layout) {
   std::set<DomainId> domains;
-  for (const ServerId server : layout.servers) domains.insert(view.GetDomain(server));
+  for (const ServerId server : layout.servers) {
+    domains.insert(view.GetDomain(server));
+    if (domains.size() >= GetMinDomainCount(view)) return;
+  }
   for (const ServerId server : candidates) {
     if (domains.size() >= GetMinDomainCount(view) || layout.servers.size() == kMaxServerSetSize)
       break;
@@ -90,6 +93,7 @@ Duration GetStartWaitDuration(const ClusterView& view) {
     layout.servers.push_back(server.id);
     (server.HasLiveDisk() ? live_servers : down_servers).push_back(server.id);
   }
+  if (down_servers.empty()) return {};
   const Placement placement(view, layout);
   if (placement.CountDomains(down_servers) > GetLossBudget(view) &&
       (live_servers.size() <= down_servers.size() ||
@@ -101,7 +105,7 @@ Duration GetStartWaitDuration(const ClusterView& view) {
 }
 
 bool LacksDomainOfDownServer(const ClusterView& view, const Layout& layout) {
-  if (!view.has_failover) return false;
+  if (!view.has_failover || std::ranges::none_of(view.servers, MayBecomeUsable)) return false;
   const std::size_t domain_count = CountDomains(view, layout);
   if (domain_count >= GetMinDomainCount(view)) return false;
   Layout wider_layout = layout;
