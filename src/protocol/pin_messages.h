@@ -6,7 +6,8 @@ namespace stripeflow {
 
 struct PinReply {
   Incarnation incarnation = 0;
-  // False if a pass has freed the fragment, so that the writer must send it again.
+  // False if a pass has freed the fragment, and from an acting owner. The writer then sends it
+  // again.
   bool is_present = false;
   SF_FIELDS(incarnation, is_present)
 };

@@ -926,5 +926,29 @@ TEST_F(FailoverTest, DrainedServerComesBackIfItsDiskIsStillNeeded) {
   ExpectAllCallsSucceed();
 }
 
+// The paused server keeps the acting owner from loading descriptors, as thousands of files do.
+TEST_F(FailoverTest, WriteWithAFencedGroupDoesNotWaitForTheActingOwnersDescriptors) {
+  config_.server_count = 8;
+  Start(kNeverRebuilds);
+  const auto get_home = [&](std::uint64_t index) -> ServerNode& {
+    return scenario_->GetHome(*file_, index * kStripeSize);
+  };
+  const std::string& client_host = scenario_->clients()[0]->host();
+  scenario_->fabric().HoldBytes(client_host, get_home(1).host());
+  const Extent range = {0, 2 * kStripeSize};
+  const auto write = scenario_->Start(scenario_->client().Write(*file_, {range}, 1min));
+  scenario_->RunFor(100ms);
+  get_home(0).Kill();
+  WaitForFailover(get_home(0).id());
+  scenario_->RunFor(2 * kHeartbeatInterval);  // The holders raise their fences.
+  ServerNode& paused =
+      get_home(GetShard(get_home(0).id()).acting_owner == get_home(2).id() ? 3 : 2);
+  paused.SetPaused(true);
+  scenario_->fabric().ReleaseBytes(client_host, get_home(1).host());
+  SF_EXPECT_OK(scenario_->Wait(write));
+  paused.SetPaused(false);
+  ExpectAllCallsSucceed();
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation

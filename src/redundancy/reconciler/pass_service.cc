@@ -88,6 +88,8 @@ Task<Result<PinReply>> PassService::HandlePin(PinRequest request) {
   }
   SF_CO_RETURN_IF_ERROR(context_.CheckNotRevoking(request.file, request.key));
   writer_fence_.Pin(request.key.version);
+  // The writer sends the fragment again in any case, so it need not wait for the file's load.
+  if (context_.IsActing()) co_return PinReply{context_.options.incarnation};
   co_await context_.store.WaitForPendingAppends();
   SF_CO_ASSIGN_OR_RETURN(const auto stored,
                          co_await context_.store.GetFragment(request.file, request.key));
