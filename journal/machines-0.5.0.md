@@ -11,3 +11,6 @@ One host cannot answer these. Its 32 cores saturate before 64 disks do, its roun
 5. Did the fixes on loop devices cure the restart from arrays, which four machines never reproduced?
 
 The smallest cluster for them has 64 storage hosts, the width of a file, and enough clients to saturate their disks: 40. Nine machines rehearse the scripts first.
+
+A second cluster asks whether the fixes below, and those of [the opens](parallel-creates.md), hold on machines: the slowest call of 20,000 ranks after a loss, the removal of 100,000 files, and a slow etcd
+without that removal. It adds the cases that the first left out: two losses during a restart, and 512 servers.
