@@ -108,6 +108,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [A stored set of witnesses](etcd-witnesses.md)
 - [Isolating the control plane](control-plane.md)
 - [Commands that act on ids, and permissions in the transaction](acting-on-ids.md)
+- [Extended attributes and ACLs](extended-attributes.md)
 - [Quotas, hard links and load by job](quotas.md)
 - [Group quotas](group-quotas.md)
 - [Starting a cluster on one host](local-cluster.md)

@@ -254,6 +254,20 @@ Status Directory::SetAttributes(std::string_view path, const AttributeUpdate& up
   }
 }
 
+Result<ExtendedAttributesReply> Directory::GetExtendedAttributes() const {
+  const GetExtendedAttributesRequest request{id_};
+  return state_->Run<Result<ExtendedAttributesReply>>(
+      [&](IoThread& thread) { return thread.meta().Call(request, state_->GetDeadline()); });
+}
+
+Status Directory::SetExtendedAttribute(std::string name, std::optional<std::string> value) const {
+  const SetExtendedAttributeRequest request{id_, std::move(name), std::move(value)};
+  const auto set = [&](IoThread& thread) {
+    return thread.meta().SetExtendedAttribute(request, state_->GetDeadline());
+  };
+  return state_->Run<Result<FileInfo>>(set).status();
+}
+
 ClientStatistics Directory::GetStatistics() const {
   const auto statistics = state_->Run<Result<ClientStatistics>>(
       [](IoThread& thread) { return CopyStatistics(thread.engine()); });

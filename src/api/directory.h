@@ -31,6 +31,9 @@ class Directory {
   // Returns EINVAL unless the file is a symbolic link.
   Result<FileInfo> LookUpSymlink(std::string_view path) const;
   Status SetAttributes(std::string_view path, const AttributeUpdate& update) const;
+  // These two are for the file `id` itself.
+  Result<ExtendedAttributesReply> GetExtendedAttributes() const;
+  Status SetExtendedAttribute(std::string name, std::optional<std::string> value) const;
   ClientStatistics GetStatistics() const;
 
  private:

@@ -48,7 +48,9 @@ class CopyCommand final : public FileCommand {
         .MakeOperand()
         .Require();
     options.AddFlag("recursive", is_recursive_, "Copy directories").SetShortName('r');
-    options.AddFlag("preserve", copy_options_.preserves_attributes, "Keep modes and times")
+    options
+        .AddFlag("preserve", copy_options_.preserves_attributes,
+                 "Keep modes, times, ACLs and user attributes")
         .SetShortName('p');
     options.AddFlag("salvage", salvages_, "Copy what survives of damaged files, and list the rest");
     options.AddFlag("quiet", is_quiet_, "Show no progress").SetShortName('q');

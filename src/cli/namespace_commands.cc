@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "mount_protocol/user_ioctls.h"
+#include "tools/extended_attributes.h"
 #include "tools/file_tree.h"
 
 namespace stripeflow {
@@ -111,10 +112,10 @@ class MakeDirectoryCommand final : public ChangeCommand {
 
  private:
   Status ChangePath(const Location& location) override {
-    const std::uint32_t mode = 0777 & ~GetUmask();
-    if (creates_parents_) return MakeDirectories(*location.directory, location.path, mode);
+    if (creates_parents_)
+      return MakeDirectories(*location.directory, location.path, 0777, GetUmask());
     SF_ASSIGN_OR_RETURN(const Location entry, ResolveParent(location));
-    return entry.directory->MakeDirectory(entry.path, mode).status();
+    return MakeDirectoryWithUmask(entry, 0777, GetUmask()).status();
   }
 
   bool creates_parents_ = false;

@@ -31,7 +31,7 @@ Status CheckMountPoint(const std::string& path) {
 }
 
 std::string FormatKernelOptions(const MountOptions& options) {
-  // With default_permissions the kernel checks every access against the file's mode and owner.
+  // With default_permissions the kernel checks every access against the file's mode and ACL.
   return fmt::format("fsname={},subtype=stripeflow,default_permissions,noatime{}{}",
                      FormatMountSource(), options.allows_other_users ? ",allow_other" : "",
                      options.is_read_only ? ",ro" : "");
@@ -124,8 +124,9 @@ Status Mount::MountSession() {
                      options_.mount_point);
   }
   auto backing = BackingConnection::Create(CreateSession(MakeBackingOperationTable()));
-  SF_ASSIGN_OR_RETURN(const KernelProperties kernel,
-                      AnswerInitRequest(session_.get(), backing.ok(), uses_async_io));
+  const RequestedFeatures features{
+      .has_acls = true, .has_passthrough = backing.ok(), .has_async_io = uses_async_io};
+  SF_ASSIGN_OR_RETURN(const KernelProperties kernel, AnswerInitRequest(session_.get(), features));
   buffers_ = std::make_unique<RequestBufferPool>(kernel.max_transfer_size);
   SF_ASSIGN_OR_RETURN(const dev_t device, ReadDeviceNumber(options_.mount_point));
   connection_ = {fuse_session_fd(session_.get()), device, mount_point / GetHiddenDirectoryName(),

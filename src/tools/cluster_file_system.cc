@@ -92,6 +92,16 @@ class ClusterFileSystem final : public FileSystem {
   Result<FileAttributes> LookUp(const std::string& path) override {
     return AddPath(directory_.StatWithoutSize(path), FormatPath(path));
   }
+  Result<ExtendedMetadata> GetExtendedMetadata(const std::string& path, std::uint64_t id) override {
+    const Directory file(directory_.state(), id);
+    SF_ASSIGN_OR_RETURN(auto reply, AddPath(file.GetExtendedAttributes(), FormatPath(path)));
+    return ExtendedMetadata{reply.file.mode, std::move(reply.attributes)};
+  }
+  Status SetExtendedAttribute(const std::string& path, std::uint64_t id, const std::string& name,
+                              const std::optional<std::string>& value) override {
+    const Directory file(directory_.state(), id);
+    return AddPath(file.SetExtendedAttribute(name, value), FormatPath(path));
+  }
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {
     return AddPath(directory_.List(path), FormatPath(path));
   }

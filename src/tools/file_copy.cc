@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/descriptor_limit.h"
+#include "tools/extended_attributes.h"
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
 
@@ -68,19 +69,19 @@ class ReplacementFile {
   }
 
   Status Create() {
-    const Result<FileAttributes> existing = file_system().LookUp(copy_.target.path);
-    SF_RETURN_IF_ERROR(IgnoreError(existing.status(), ENOENT));
-    if (existing.ok() && S_ISDIR(existing->mode)) {
-      return MakeSystemError("cannot replace " + copy_.target.ToString(), EISDIR);
+    SF_ASSIGN_OR_RETURN(const bool has_target, InspectTarget());
+    if (options_.preserves_attributes && S_ISREG(copy_.attributes.mode)) {
+      SF_ASSIGN_OR_RETURN(metadata_, copy_.source.directory->GetExtendedMetadata(
+                                         copy_.source.path, copy_.attributes.id));
     }
-    if (existing.ok() && S_ISREG(existing->mode)) replaced_attributes_ = *existing;
-    // The permissions of an existing target may be stricter than the source's.
-    const std::uint32_t mask = existing.ok() ? 0077 : options_.umask;
+    // The final permissions may be stricter than the source's mode shows.
+    const std::uint32_t mask = has_target ? 0077 : copy_.acl_umask.value_or(options_.umask);
+    const std::uint32_t mode = metadata_ ? 0600 : copy_.attributes.mode & 0777 & ~mask;
     for (int count = 0; count < kMaxCreationCount; ++count) {
       auto file = file_system().Open(path_, {.can_write = true,
                                              .creates = true,
                                              .is_exclusive = true,
-                                             .mode = copy_.attributes.mode & 0777 & ~mask,
+                                             .mode = mode,
                                              .stripe_size = options_.stripe_size,
                                              .stripe_count = options_.stripe_count});
       if (!file.ok()) return file.status().WithContext("cannot create " + copy_.target.ToString());
@@ -120,19 +121,56 @@ class ReplacementFile {
   }
 
  private:
-  // As with cp(1), a replaced file keeps its owner, and its mode unless that is being copied.
-  Status SetFinalAttributes() {
-    if (replaced_attributes_) {
-      const AttributeUpdate owner{.uid = replaced_attributes_->uid,
-                                  .gid = replaced_attributes_->gid};
-      const Status status = file_->SetAttributes(owner);
-      SF_RETURN_IF_ERROR(IgnoreError(status, EPERM));
-      // Without the old group, its permissions would go to another one.
-      const std::uint32_t mode = replaced_attributes_->mode & (status.ok() ? 0777 : 0707);
-      SF_RETURN_IF_ERROR(file_->SetAttributes({.mode = mode}));
+  // Returns whether the target exists.
+  Result<bool> InspectTarget() {
+    for (int count = 1;; ++count) {
+      const Result<FileAttributes> existing = file_system().LookUp(copy_.target.path);
+      SF_RETURN_IF_ERROR(IgnoreError(existing.status(), ENOENT));
+      if (existing.ok() && S_ISDIR(existing->mode)) {
+        return MakeSystemError("cannot replace " + copy_.target.ToString(), EISDIR);
+      }
+      if (!existing.ok() || !S_ISREG(existing->mode) || options_.take_copy) return existing.ok();
+      auto metadata = file_system().GetExtendedMetadata(copy_.target.path, existing->id);
+      const int error = metadata.status().code();
+      if ((error == ENOENT || error == ESTALE) && count < kMaxCreationCount) continue;
+      SF_ASSIGN_OR_RETURN(metadata_, std::move(metadata));
+      replaced_owner_ = {.uid = existing->uid, .gid = existing->gid};
+      return true;
     }
-    if (!options_.preserves_attributes) return {};
-    return file_->SetAttributes(GetCopyAttributes(copy_.attributes, options_));
+  }
+
+  // As with cp(1), a replaced file keeps its owner, and its mode and extended attributes unless
+  // those are being copied.
+  Status SetFinalAttributes() {
+    bool has_lost_group = false;
+    if (replaced_owner_) {
+      const Status status = file_->SetAttributes(*replaced_owner_);
+      SF_RETURN_IF_ERROR(IgnoreError(status, EPERM));
+      has_lost_group = !status.ok();
+    }
+    // Without the old group, its permissions would go to another one.
+    if (has_lost_group && !options_.preserves_attributes) {
+      metadata_->mode &= ~S_IRWXG;
+      std::erase_if(metadata_->attributes,
+                    [](const ExtendedAttribute& attribute) { return IsAclName(attribute.name); });
+    }
+    if (metadata_) SF_RETURN_IF_ERROR(SetExtendedAttributes());
+    if (options_.preserves_attributes) {
+      FileCopy current = copy_;
+      if (S_ISREG(copy_.attributes.mode)) current.attributes.mode = metadata_->mode;
+      return file_->SetAttributes(GetCopyAttributes(current, options_));
+    }
+    return replaced_owner_ ? file_->SetAttributes({.mode = metadata_->mode & 0777}) : Status();
+  }
+
+  Status SetExtendedAttributes() {
+    ExtendedAttributes inherited;
+    if (copy_.acl_umask) inherited.push_back({std::string(kAccessAclName)});
+    if (inherited.empty() && metadata_->attributes.empty()) return {};
+    SF_ASSIGN_OR_RETURN(const std::uint64_t id, file_->GetId());
+    return ApplyExtendedAttributes({copy_.target.directory, path_}, id, metadata_->attributes,
+                                   inherited)
+        .WithContext("cannot write " + copy_.target.ToString());
   }
 
   Status Write(std::uint64_t offset, ByteView data) {
@@ -145,7 +183,8 @@ class ReplacementFile {
   const FileCopy& copy_;
   const CopyOptions& options_;
   const std::string path_;
-  std::optional<FileAttributes> replaced_attributes_;
+  std::optional<AttributeUpdate> replaced_owner_;
+  std::optional<ExtendedMetadata> metadata_;  // Of the source, or else of the replaced file.
   std::unique_ptr<FileAccess> file_;
   std::atomic<std::uint64_t> written_size_ = 0;
 };
@@ -293,9 +332,11 @@ Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
   return size;
 }
 
-AttributeUpdate GetCopyAttributes(const FileAttributes& source, const CopyOptions& options) {
+AttributeUpdate GetCopyAttributes(const FileCopy& copy, const CopyOptions& options) {
+  const FileAttributes& source = copy.attributes;
   // The copy belongs to the caller, so set-user-ID and set-group-ID bits are never copied.
-  if (!options.preserves_attributes) return {.mode = source.mode & 0777 & ~options.umask};
+  if (!options.preserves_attributes)
+    return {.mode = source.mode & 0777 & ~copy.acl_umask.value_or(options.umask)};
   return {.mode = source.mode & 01777,
           .access_time_ns = source.access_time_ns,
           .modification_time_ns = source.modification_time_ns};

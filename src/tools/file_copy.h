@@ -15,7 +15,8 @@ struct FileCopy;
 inline constexpr int kRejectedTargetError = ERANGE;
 
 struct CopyOptions {
-  // Copies the exact mode and the times, instead of the permission bits less `umask`.
+  // Copies the exact mode, the times, the ACLs and the user attributes, instead of the permission
+  // bits less `umask`.
   bool preserves_attributes = false;
   std::uint32_t umask = 022;
   // For new files in the cluster. 0 selects the default.
@@ -38,7 +39,8 @@ struct CopyOptions {
 struct FileCopy {
   Location source;
   Location target;
-  FileAttributes attributes;  // Of the source.
+  FileAttributes attributes;               // Of the source.
+  std::optional<std::uint32_t> acl_umask;  // GetAclUmask of the target's directory.
 };
 
 // Copies regular files, several blocks at a time across all of them. Each is written under a
@@ -51,7 +53,7 @@ Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options)
 Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
                                  const CopyOptions& options);
 
-// The attributes that a copy of `source` gets after its contents are complete.
-AttributeUpdate GetCopyAttributes(const FileAttributes& source, const CopyOptions& options);
+// The attributes that the target gets after its contents are complete.
+AttributeUpdate GetCopyAttributes(const FileCopy& copy, const CopyOptions& options);
 
 }  // namespace stripeflow

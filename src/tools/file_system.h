@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "protocol/extended_attribute_messages.h"
 #include "stripeflow/client.h"
 
 // One blocking, thread-safe interface to the cluster and to local directories, for the file tools
@@ -47,6 +48,12 @@ struct Symlink {
   bool is_in_proc = false;
 };
 
+// The user attributes and the ACLs of a file, with the mode that belongs to its access ACL.
+struct ExtendedMetadata {
+  std::uint32_t mode = 0;  // At most 07777.
+  ExtendedAttributes attributes;
+};
+
 class FileSystem;
 using DirectoryPtr = std::shared_ptr<FileSystem>;
 
@@ -80,6 +87,14 @@ class FileSystem {
   virtual Result<FileAttributes> Stat(const std::string& path) = 0;
   // Stat for the id, the mode and the owner alone. It also succeeds for a damaged file.
   virtual Result<FileAttributes> LookUp(const std::string& path) { return Stat(path); }
+  // These two act on the file `id`, or return an error if `path` no longer names it. The first
+  // leaves out the attributes that the caller may not read. Without `value`, the second removes
+  // one.
+  virtual Result<ExtendedMetadata> GetExtendedMetadata(const std::string& path,
+                                                       std::uint64_t id) = 0;
+  virtual Status SetExtendedAttribute(const std::string& path, std::uint64_t id,
+                                      const std::string& name,
+                                      const std::optional<std::string>& value) = 0;
   virtual Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) = 0;
   // ListDirectory, with ids only for directories. It also succeeds beside a damaged file.
   virtual Result<std::vector<DirectoryEntryInfo>> ListNames(const std::string& path) {

@@ -1,8 +1,10 @@
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -64,6 +66,30 @@ Status SetFileAttributes(int descriptor, const AttributeUpdate& update, const st
   SF_RETURN_IF_ERROR(CheckCall(::futimens(descriptor, times.data()), "set the times of", path));
   if (!update.mode) return {};
   return CheckCall(::fchmod(descriptor, *update.mode), "set the mode of", path);
+}
+
+// Unlike the descriptor, its link also serves calls if the file was opened with O_PATH.
+std::string GetProcPath(const FileDescriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.get());
+}
+
+Result<ExtendedAttributes> ReadExtendedAttributes(const FileDescriptor& file,
+                                                  const std::string& path) {
+  ExtendedAttributes attributes;
+  std::string buffer(std::max(XATTR_LIST_MAX, XATTR_SIZE_MAX), '\0');
+  ssize_t size = ::listxattr(GetProcPath(file).c_str(), buffer.data(), buffer.size());
+  if (size < 0 && errno == EOPNOTSUPP) return attributes;
+  SF_RETURN_IF_ERROR(CheckCall(static_cast<int>(size), "list the attributes of", path));
+  const std::string names = buffer.substr(0, size);
+  for (std::size_t offset = 0; offset < names.size(); offset = names.find('\0', offset) + 1) {
+    const char* const name = &names[offset];
+    if (!IsSupportedAttributeName(name)) continue;
+    size = ::getxattr(GetProcPath(file).c_str(), name, buffer.data(), buffer.size());
+    if (size < 0 && (errno == ENODATA || errno == EACCES)) continue;
+    SF_RETURN_IF_ERROR(CheckCall(static_cast<int>(size), "read an attribute of", path));
+    attributes.push_back({name, buffer.substr(0, size)});
+  }
+  return attributes;
 }
 
 // Pipes, terminals and the directories of some file systems have no fsync.
@@ -223,6 +249,25 @@ class LocalFileSystem final : public FileSystem {
     return ToAttributes(status);
   }
 
+  Result<ExtendedMetadata> GetExtendedMetadata(const std::string& path, std::uint64_t id) override {
+    struct stat status {};
+    SF_ASSIGN_OR_RETURN(const FileDescriptor file, OpenKnownFile(path, id, status));
+    SF_ASSIGN_OR_RETURN(auto attributes, ReadExtendedAttributes(file, FormatPath(path)));
+    return ExtendedMetadata{status.st_mode & ALLPERMS, std::move(attributes)};
+  }
+  Status SetExtendedAttribute(const std::string& path, std::uint64_t id, const std::string& name,
+                              const std::optional<std::string>& value) override {
+    struct stat status {};
+    SF_ASSIGN_OR_RETURN(const FileDescriptor file, OpenKnownFile(path, id, status));
+    const std::string action = fmt::format("change the attribute {:?} of", name);
+    const std::string display_path = FormatPath(path);
+    const std::string link = GetProcPath(file);
+    const int result = value
+                           ? ::setxattr(link.c_str(), name.c_str(), value->data(), value->size(), 0)
+                           : ::removexattr(link.c_str(), name.c_str());
+    return CheckCall(result, action, display_path);
+  }
+
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {
     return ReadEntries(path, /*needs_ids=*/true);
   }
@@ -350,6 +395,15 @@ class LocalFileSystem final : public FileSystem {
     };
     SF_RETURN_IF_ERROR(CallAt(open, "open", path));
     return file;
+  }
+
+  Result<FileDescriptor> OpenKnownFile(const std::string& path, std::uint64_t id,
+                                       struct stat& status) const {
+    SF_ASSIGN_OR_RETURN(FileDescriptor file,
+                        OpenEntry(path, O_PATH | (FollowsSymlinks() ? 0 : O_NOFOLLOW)));
+    SF_RETURN_IF_ERROR(CheckCall(::fstat(file.get(), &status), "access", FormatPath(path)));
+    if (status.st_ino == id) return file;
+    return MakeError(ESTALE, "{} was replaced by another file", FormatPath(path));
   }
 
   Status SyncDirectory(const std::string& path) const {

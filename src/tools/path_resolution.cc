@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "tools/extended_attributes.h"
+
 namespace stripeflow {
 namespace {
 
@@ -15,8 +17,8 @@ constexpr int kMaxSymlinkCount = 40;
 class PathWalk {
  public:
   // With `new_directory_mode`, missing directories are created.
-  explicit PathWalk(std::optional<std::uint32_t> new_directory_mode = {})
-      : new_directory_mode_(new_directory_mode) {}
+  explicit PathWalk(std::optional<std::uint32_t> new_directory_mode = {}, std::uint32_t umask = 0)
+      : new_directory_mode_(new_directory_mode), umask_(umask) {}
 
   Result<Location> ResolveParent(const Location& location) {
     std::string_view rest = location.path;
@@ -71,7 +73,7 @@ class PathWalk {
   Result<DirectoryPtr> Enter(const Location& entry) {
     Result<DirectoryPtr> directory = entry.directory->OpenDirectory(entry.path);
     if (directory.status().code() == ENOENT && new_directory_mode_) {
-      directory = entry.directory->MakeDirectory(entry.path, *new_directory_mode_);
+      directory = MakeDirectoryWithUmask(entry, *new_directory_mode_, umask_);
       // A concurrent caller has created it, or has already added entries.
       if (directory.status().code() == EEXIST || directory.status().code() == ESTALE) {
         directory = entry.directory->OpenDirectory(entry.path);
@@ -107,6 +109,7 @@ class PathWalk {
   }
 
   std::optional<std::uint32_t> new_directory_mode_;
+  std::uint32_t umask_;
   int symlink_count_ = 0;
 };
 
@@ -161,10 +164,11 @@ Status CheckNotLinkTarget(const Location& source, const Location& target) {
   return MakeError(EINVAL, "{} and {} are the same file", source.ToString(), target.ToString());
 }
 
-Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode) {
+Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode,
+                       std::uint32_t umask) {
   SF_ASSIGN_OR_RETURN(DirectoryPtr start,
                       file_system.OpenDirectory(path.starts_with('/') ? "/" : "."));
-  return PathWalk(mode).ResolveDirectory({std::move(start), path}).status();
+  return PathWalk(mode, umask).ResolveDirectory({std::move(start), path}).status();
 }
 
 }  // namespace stripeflow

@@ -23,7 +23,8 @@ Result<DirectoryPtr> FindDirectory(const Location& location);
 // symbolic link to itself would destroy that file.
 Status CheckNotLinkTarget(const Location& source, const Location& target);
 
-// Creates the directory and its missing ancestors.
-Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode = 0755);
+// Creates the directory and its missing ancestors, as MakeDirectoryWithUmask does.
+Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode = 0755,
+                       std::uint32_t umask = 0);
 
 }  // namespace stripeflow

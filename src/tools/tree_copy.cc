@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "tools/extended_attributes.h"
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
 
@@ -58,12 +59,15 @@ class CopyPlan {
       return MakeError(EINVAL, "two sources would be copied to {}", target.ToString());
     }
     SF_ASSIGN_OR_RETURN(copy.target, ResolveOperand(target, /*is_target=*/true));
+    const bool is_target_stream = copy.target.directory->IsStream(copy.target.path);
+    if (!is_target_stream) {
+      SF_ASSIGN_OR_RETURN(copy.acl_umask, GetAclUmask(*copy.target.directory));
+    }
     if (S_ISDIR(copy.attributes.mode)) return AddTree(copy);
     if (target.path.ends_with('/')) return MakeNotDirectoryError(target);
     if (S_ISLNK(copy.attributes.mode)) {
       return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
     }
-    const bool is_target_stream = copy.target.directory->IsStream(copy.target.path);
     SF_ASSIGN_OR_RETURN(const bool is_rewritten, is_target_stream ? false : IsRewritten(copy));
     if (is_rewritten) {
       rewritten_files_.push_back(std::move(copy));
@@ -80,6 +84,7 @@ class CopyPlan {
     SF_RETURN_IF_ERROR(ForEachDirectory(&CopyPlan::CreateDirectory));
     for (auto& [copy, parent_index] : tree_files_) {
       copy.target.directory = directories_[parent_index].target;
+      copy.acl_umask = directories_[parent_index].acl_umask;
       const bool is_own_target = directories_[parent_index].rewrites_files;
       if (S_ISREG(copy.attributes.mode)) {
         (is_own_target ? rewritten_files_ : files_).push_back(std::move(copy));
@@ -118,6 +123,7 @@ class CopyPlan {
     DirectoryPtr target;           // Once it exists.
     bool is_created = false;
     bool rewrites_files = false;
+    std::optional<std::uint32_t> acl_umask;  // For its entries.
   };
 
   Result<bool> IsRewritten(const FileCopy& copy) const {
@@ -175,7 +181,10 @@ class CopyPlan {
 
   Status CreateDirectory(Directory& directory) const {
     Location& target = directory.copy.target;
-    if (directory.depth != 0) target.directory = directories_[directory.parent_index].target;
+    if (directory.depth != 0) {
+      target.directory = directories_[directory.parent_index].target;
+      directory.copy.acl_umask = directories_[directory.parent_index].acl_umask;
+    }
     Result<DirectoryPtr> result = target.directory->MakeDirectory(target.path, S_IRWXU);
     directory.is_created = result.ok();
     if (result.status().code() == EEXIST) result = FindDirectory(target);
@@ -184,7 +193,10 @@ class CopyPlan {
       return MakeError(ENOTDIR, "cannot replace the file {} with the directory {}",
                        target.ToString(), directory.copy.source.ToString());
     }
-    if (directory.is_created || !options_.rewrite_file) return {};
+    directory.acl_umask = directory.copy.acl_umask;
+    if (directory.is_created) return {};
+    SF_ASSIGN_OR_RETURN(directory.acl_umask, GetAclUmask(*directory.target));
+    if (!options_.rewrite_file) return {};
     const Location& source = directory.copy.source;
     SF_ASSIGN_OR_RETURN(const DirectoryPtr source_directory,
                         source.directory->OpenDirectory(source.path, directory.copy.attributes.id));
@@ -195,13 +207,27 @@ class CopyPlan {
 
   Status SetDirectoryAttributes(Directory& directory) const {
     if (!directory.is_created && !options_.preserves_attributes) return {};
-    AttributeUpdate update = GetCopyAttributes(directory.copy.attributes, options_);
-    // The target's own bit gives later files the group of their project.
     SF_ASSIGN_OR_RETURN(const FileAttributes target, directory.target->LookUp("."));
+    if (options_.preserves_attributes && !directory.rewrites_files)
+      SF_RETURN_IF_ERROR(CopyExtendedMetadata(directory, target.id));
+    AttributeUpdate update = GetCopyAttributes(directory.copy, options_);
+    // The target's own bit gives later files the group of their project.
     update.mode = update.mode.value_or(0) | (target.mode & S_ISGID);
     // Its own mode from the listing could undo a concurrent chmod.
     if (directory.rewrites_files) update.mode.reset();
     return directory.target->SetOwnAttributes(update);
+  }
+
+  // It also updates the source's mode, which is part of the access ACL.
+  static Status CopyExtendedMetadata(Directory& directory, std::uint64_t target_id) {
+    FileCopy& copy = directory.copy;
+    SF_ASSIGN_OR_RETURN(const ExtendedMetadata source, copy.source.directory->GetExtendedMetadata(
+                                                           copy.source.path, copy.attributes.id));
+    copy.attributes.mode = S_IFDIR | source.mode;
+    SF_ASSIGN_OR_RETURN(const ExtendedMetadata previous,
+                        directory.target->GetExtendedMetadata(".", target_id));
+    return ApplyExtendedAttributes({directory.target, "."}, target_id, source.attributes,
+                                   previous.attributes);
   }
 
   static Status CopySymlink(const FileCopy& copy) {

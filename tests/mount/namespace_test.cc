@@ -61,7 +61,7 @@ TEST_F(NamespaceTest, ReturnsTheStandardErrors) {
   EXPECT_EQ(Rename(file, directory, RENAME_EXCHANGE), EINVAL);
   EXPECT_EQ(GetErrno(::link(GetPath("").c_str(), GetPath("link").c_str())), EPERM);
   EXPECT_EQ(GetErrno(::mkfifo(GetPath("fifo").c_str(), 0644)), EPERM);
-  EXPECT_EQ(GetErrno(::setxattr(file.c_str(), "user.name", "x", 1, 0)), EOPNOTSUPP);
+  EXPECT_EQ(GetErrno(::setxattr(file.c_str(), "trusted.name", "x", 1, 0)), EOPNOTSUPP);
   EXPECT_EQ(TryOpen(directory, O_TMPFILE | O_RDWR), EOPNOTSUPP);
 }
 

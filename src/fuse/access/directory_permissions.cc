@@ -22,12 +22,14 @@ void DirectoryPermissions::PrepareReply(FileInfo& info, TimePoint now) {
   info.mode = newest.mode;
   info.uid = newest.uid;
   info.gid = newest.gid;
+  info.acl_entries = newest.acl_entries;
 }
 
-std::optional<Permissions> DirectoryPermissions::Find(FileId id) {
+std::optional<Permissions> DirectoryPermissions::Find(FileId id, TimePoint min_reply_time) {
   const std::scoped_lock lock(mutex_);
   const auto entry = entries_.find(id);
-  if (entry == entries_.end()) return std::nullopt;
+  if (entry == entries_.end() || entry->second.expiry < min_reply_time + kReplyLifetime)
+    return std::nullopt;
   return entry->second.permissions;
 }
 

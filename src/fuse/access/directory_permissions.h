@@ -14,11 +14,12 @@ namespace stripeflow::mount {
 // mode or owner (journal/mount.md). Thread-safe.
 class DirectoryPermissions {
  public:
-  // Call it before each reply with `info`. If that is a directory, it gets the newest known mode
-  // and owner.
+  // Call it before each reply with `info`. If that is a directory, it gets the newest known mode,
+  // owner and access ACL.
   void PrepareReply(FileInfo& info, TimePoint now);
-  // Returns the newest permissions that a recent reply has had.
-  std::optional<Permissions> Find(FileId id);
+  // Returns the newest permissions that a recent reply has had, unless the last one was before
+  // `min_reply_time`.
+  std::optional<Permissions> Find(FileId id, TimePoint min_reply_time = TimePoint::min());
   // Returns true once after a change that an earlier reply may hide.
   bool TakeHiddenChange(FileId id);
   // Forgets the directories whose replies the kernel has had time to process.

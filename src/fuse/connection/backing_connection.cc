@@ -64,7 +64,7 @@ Result<std::unique_ptr<BackingConnection>> BackingConnection::Create(Session ses
     return MakeSystemError("open /dev/fuse");
   std::unique_ptr<BackingConnection> backing(new BackingConnection(std::move(session)));
   SF_ASSIGN_OR_RETURN(backing->root_, CreateDetachedMount(device));
-  SF_RETURN_IF_ERROR(AnswerInitRequest(backing->session_.get(), /*requests_passthrough=*/false));
+  SF_RETURN_IF_ERROR(AnswerInitRequest(backing->session_.get(), {}));
   // This path also works for a thread with its own descriptor table.
   const std::string root_path = fmt::format("/proc/self/fd/{}", backing->root_.get());
   SF_ASSIGN_OR_RETURN(const dev_t device_number, ReadDeviceNumber(root_path));

@@ -33,6 +33,8 @@ constexpr std::uint16_t kCongestionRequestCount = 192;
 constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_EXPLICIT_INVAL_DATA | FUSE_BIG_WRITES |
                                     FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES | FUSE_PARALLEL_DIROPS |
                                     FUSE_POSIX_LOCKS | FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT;
+// A default ACL replaces the umask, so the kernel must not apply that.
+constexpr std::uint32_t kAclFeatures = FUSE_POSIX_ACL | FUSE_DONT_MASK;
 // Without FUSE_DIRECT_IO_ALLOW_MMAP, only backing files have shared mappings. With it, each mmap of
 // another file would drop the pages that reads are filling.
 // FUSE_PASSTHROUGH, and the field max_stack_depth, which follows flags2.
@@ -55,8 +57,7 @@ std::size_t GetMaxTransferSize() {
   return std::min(ReadPageLimit(), kMaxRequestSize / page_size + 1) * page_size;
 }
 
-Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_passthrough,
-                                           bool requests_async_io) {
+Result<KernelProperties> AnswerInitRequest(fuse_session* session, RequestedFeatures features) {
   const int descriptor = fuse_session_fd(session);
   struct {
     fuse_in_header header;
@@ -71,6 +72,8 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_
   }
 
   const std::uint32_t kernel_minor_version = request.body.minor;
+  const std::uint32_t requested_flags = kFeatures | (features.has_acls ? kAclFeatures : 0) |
+                                        (features.has_async_io ? FUSE_ASYNC_DIO : 0);
   const std::size_t max_size = GetMaxTransferSize();
   struct {
     fuse_out_header header;
@@ -79,13 +82,13 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_
           {.major = FUSE_KERNEL_VERSION,
            .minor = kMinorVersion,
            .max_readahead = request.body.max_readahead,
-           .flags = request.body.flags & (kFeatures | (requests_async_io ? FUSE_ASYNC_DIO : 0)),
+           .flags = request.body.flags & requested_flags,
            .max_background = UINT16_MAX,
            .congestion_threshold = kCongestionRequestCount,
            .max_write = static_cast<std::uint32_t>(max_size),
            .time_gran = 1,
            .max_pages = static_cast<std::uint16_t>(max_size / ::getpagesize())}};
-  if (requests_passthrough) {
+  if (features.has_passthrough) {
     reply.body.flags2 |= request.body.flags2 & kPassthroughFlag2;
     std::memcpy(reinterpret_cast<std::byte*>(&reply.body) + kMaxStackDepthOffset, &kMaxStackDepth,
                 sizeof(kMaxStackDepth));

@@ -23,10 +23,14 @@ struct KernelProperties {
 // Returns KernelProperties::max_transfer_size.
 std::size_t GetMaxTransferSize();
 
-// Answers the kernel's first request on a newly mounted `session`. For
-// `requests_async_io`, see fuse/async_io/async_io.h.
-Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_passthrough,
-                                           bool requests_async_io = false);
+struct RequestedFeatures {
+  bool has_acls = false;
+  bool has_passthrough = false;
+  bool has_async_io = false;  // See fuse/async_io/async_io.h.
+};
+
+// Answers the kernel's first request on a newly mounted `session`.
+Result<KernelProperties> AnswerInitRequest(fuse_session* session, RequestedFeatures features);
 
 // Returns the st_dev of the root directory `path`, without a request.
 Result<dev_t> ReadDeviceNumber(const std::string& path);

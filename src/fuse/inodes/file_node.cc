@@ -176,6 +176,18 @@ Task<> FileNode::RefreshKernelPermissions() {
   refreshed_permission_version_ = version;
 }
 
+ExtendedAttributes FileNode::PrepareAclReply() {
+  ExtendedAttributes acls = ListAcls(permissions_);
+  if (!oldest_acl_reply_) oldest_acl_reply_ = acls;
+  return acls;
+}
+
+bool FileNode::TakeAclChange() {
+  if (!oldest_acl_reply_ || *oldest_acl_reply_ == ListAcls(permissions_)) return false;
+  oldest_acl_reply_.reset();
+  return true;
+}
+
 Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
   if (permissions_.version == 0) return {};
   const bool is_refreshed = caller.pid == 0 && !has_permission_refresh_failed_ &&

@@ -126,7 +126,7 @@ class FileNode {
   // Applies `request` for `caller`.
   Task<Result<FileInfo>> SetAttributes(const fuse_ctx& caller, SetAttributesRequest request);
 
-  // The newest mode and owner that this mount has seen.
+  // The newest mode, owner and ACL that this mount has seen.
   const Permissions& permissions() const { return permissions_; }
   // The attributes that came with them last.
   const FileInfo& last_info() const { return last_info_; }
@@ -137,6 +137,10 @@ class FileNode {
   // Await it before each getattr reply to a caller outside the mount's PID namespace, whose groups
   // and capabilities only the kernel can check.
   Task<> RefreshKernelPermissions();
+  // Returns the ACL for a getxattr reply, which the kernel may cache.
+  ExtendedAttributes PrepareAclReply();
+  // Returns true once if such a reply has become outdated.
+  bool TakeAclChange();
   // Returns EACCES if a change that the kernel may have missed forbids an open with `flags`.
   Status RecheckOpen(const fuse_ctx& caller, int flags) const;
 
@@ -183,6 +187,7 @@ class FileNode {
   FileInfo last_info_;
   Permissions permissions_;
   bool have_permissions_changed_ = false;
+  std::optional<ExtendedAttributes> oldest_acl_reply_;
   std::uint64_t refreshed_permission_version_ = 0;
   // An open that the kernel has allowed by an old mode may then arrive at any time.
   bool has_permission_refresh_failed_ = false;

@@ -74,6 +74,13 @@ bool KernelDirectories::Contains(FileId id) const {
   return entries_.contains(id);
 }
 
+std::optional<Permissions> KernelDirectories::FindPermissions(FileId id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return std::nullopt;
+  return Permissions::FromFile(found->second.info);
+}
+
 bool KernelDirectories::HasOutdatedName(const FileInfo& directory) const {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(directory.id);

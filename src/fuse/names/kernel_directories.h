@@ -6,7 +6,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "protocol/meta_namespace_messages.h"
+#include "protocol/permissions.h"
 
 namespace stripeflow::mount {
 
@@ -28,6 +28,8 @@ class KernelDirectories {
   void ForgetMovedChild(FileId parent, FileId child);
 
   bool Contains(FileId id) const;
+  // Those of the last lookup.
+  std::optional<Permissions> FindPermissions(FileId id) const;
   bool HasOutdatedName(const FileInfo& directory) const;
   // The directory that the kernel has under `path`, or 0.
   FileId FindId(const PathReference& path) const;

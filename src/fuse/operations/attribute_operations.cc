@@ -56,14 +56,27 @@ void ReplyAttributesWithoutData(Shard& shard, Request& request, FileInfo info) {
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
 }
 
-void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
+// The kernel drops a directory's ACL at the lookup of a cached name, but not of a new one. An
+// invalidation does that, but also discards the reply, and the kernel checks the owner and the
+// sticky bit without asking again.
+bool ShouldDropAcl(const Permissions& cached, const Permissions& current) {
+  return ListAcls(cached) != ListAcls(current) && cached.uid == current.uid &&
+         cached.gid == current.gid && ((cached.mode ^ current.mode) & S_ISVTX) == 0;
+}
+
+void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info,
+                           const std::optional<Permissions>& previous) {
   Mount& mount = shard.mount();
   mount.directories().PrepareReply(info, shard.loop().Now());
-  if (mount.directories().TakeHiddenChange(info.id)) {
+  const bool has_changed = previous && previous->version != info.permission_version;
+  if (mount.directories().TakeHiddenChange(info.id) ||
+      (has_changed && ShouldDropAcl(*previous, Permissions::FromFile(info)))) {
     // This also expires the attributes, so the permission check asks for them again.
     KernelInode(mount.connection(), info.id).DiscardPendingReplies();
   }
   fuse_entry_param entry = MakeEntryWithoutData(mount, info);
+  // The getattr request of the permission check drops the ACL in any case.
+  if (has_changed) entry.attr_timeout = 0;
   ProtectLinkCount(shard, request, info, entry);
   request.Reply(fuse_reply_entry, &entry);
 }
@@ -74,8 +87,10 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info,
   node->RecordModeQuery(start_time);
   node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
   // The kernel refuses to link an inode with a link count of 0, and may discard this reply.
-  if (node->has_lost_link && (node->open_count != 0 || node->kernel_size.StaysInflated()))
-    co_await node->kernel_size.RefreshAttributes();
+  const bool may_lack_link =
+      node->has_lost_link && (node->open_count != 0 || node->kernel_size.StaysInflated());
+  // It also keeps its copy of the ACL if the name is new to it.
+  if (node->TakeAclChange() || may_lack_link) co_await node->kernel_size.RefreshAttributes();
   co_await node->kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->ChooseLookupSize();
   fuse_entry_param entry = MakeEntry(info, size);
@@ -88,15 +103,6 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info,
   // belongs to this system call, or follows a newer lookup.
   if (node->open_count == 0) SaveLookupResult(shard, request.caller().pid, *node, {info});
   co_return Status();
-}
-
-std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& request, FileNode& node) {
-  if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return std::nullopt;
-  LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
-  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry) {
-    return std::nullopt;
-  }
-  return lookup;
 }
 
 // Also updates the node's queried size.
@@ -297,11 +303,21 @@ void SaveLookupResult(Shard& shard, pid_t thread_id, FileNode& node, LookupResul
   if (result.thread_id != 0) node.last_lookup = std::move(result);
 }
 
-void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time) {
+std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& request, FileNode& node) {
+  if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return std::nullopt;
+  LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
+  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry) {
+    return std::nullopt;
+  }
+  return lookup;
+}
+
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time,
+                const std::optional<Permissions>& previous) {
   if (info.type == FileType::kRegular) {
     shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info, start_time);
   } else {
-    ReplyEntryWithoutData(shard, request, info);
+    ReplyEntryWithoutData(shard, request, info, previous);
   }
 }
 

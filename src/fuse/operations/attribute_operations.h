@@ -12,12 +12,15 @@ inline constexpr double kUnlimitedTimeoutSeconds = 1e9;
 // Returns the file type bits of st_mode.
 mode_t ToTypeBits(FileType type);
 fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
-// Lets the caller's next getattr use this result, which must then be part of the same system call.
+// Lets the caller's next getattr or listxattr use this result, which must then be part of the same
+// system call.
 void SaveLookupResult(Shard& shard, pid_t thread_id, FileNode& node, LookupResult result);
+std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& request, FileNode& node);
 
 // Replies to a lookup.
-// `start_time` precedes the lookup of `info`.
-void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time);
+// `start_time` precedes the lookup of `info`. `previous` is from the last lookup of a directory.
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time,
+                const std::optional<Permissions>& previous);
 // The kernel names a handle only for lseek, not for fstat.
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek);
 // `fields` is a set of FUSE_SET_ATTR bits. `handle_id` is 0 unless the call is ftruncate.

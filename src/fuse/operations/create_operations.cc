@@ -213,6 +213,7 @@ Task<Status> CommitCreate(Shard& shard, CreateRequest create, int flags,
 void DeferCreate(Shard& shard, Request& request, PreparedOpen& open, mode_t mode, int flags) {
   CreateRequest create =
       MakeCreateRequest(shard, open.path, FileType::kRegular, mode, *open.caller);
+  create.umask = request.caller().umask;
   create.reservation = open.reply.reservation;
   FileInfo info{.id = open.reply.reservation->id,
                 .mode = create.mode,

@@ -159,6 +159,7 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference 
   SF_CO_ASSIGN_OR_RETURN(const FileType type, ToFileType(mode));
   CreateRequest create =
       MakeCreateRequest(shard, std::move(path), type, mode, DescribeCaller(caller));
+  create.umask = caller.umask;
   create.symlink_target = std::move(symlink_target);
   ForbidInterruption(request);
   shard.mount().hints().ForgetLookup(caller.pid);

@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 #include <sys/file.h>
+#include <sys/xattr.h>
 
 #include <cstring>
 
@@ -12,6 +13,7 @@
 #include "fuse/operations/backing_operations.h"
 #include "fuse/operations/data_operations.h"
 #include "fuse/operations/directory_operations.h"
+#include "fuse/operations/extended_attribute_operations.h"
 #include "fuse/operations/handle_operations.h"
 #include "fuse/operations/ioctl_operations.h"
 #include "fuse/operations/lock_operations.h"
@@ -112,6 +114,30 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
   };
   table.statfs = [](fuse_req_t raw, fuse_ino_t /*id*/) {
     Submit(raw, kRootDirectoryId, GetFileSystemStatus);
+  };
+}
+
+void AddExtendedAttributeOperations(fuse_lowlevel_ops& table) {
+  table.getxattr = [](fuse_req_t raw, fuse_ino_t id, const char* name, size_t size) {
+    if (TryGetExtendedAttribute(GetMount(raw), raw, id, name, size)) return;
+    SubmitIo(raw, MakeMetadataCall("getxattr", id), GetExtendedAttribute, id, std::string(name),
+             size);
+  };
+  table.listxattr = [](fuse_req_t raw, fuse_ino_t id, size_t size) {
+    SubmitIo(raw, MakeMetadataCall("listxattr", id), ListExtendedAttributes, id, size);
+  };
+  table.setxattr = [](fuse_req_t raw, fuse_ino_t id, const char* name, const char* value,
+                      size_t size, int flags) {
+    SubmitIo(raw, MakeMetadataCall("setxattr", id), SetExtendedAttribute,
+             SetExtendedAttributeRequest{.file = id,
+                                         .name = name,
+                                         .value = std::string(value, size),
+                                         .must_create = (flags & XATTR_CREATE) != 0,
+                                         .must_replace = (flags & XATTR_REPLACE) != 0});
+  };
+  table.removexattr = [](fuse_req_t raw, fuse_ino_t id, const char* name) {
+    SubmitIo(raw, MakeMetadataCall("removexattr", id), SetExtendedAttribute,
+             SetExtendedAttributeRequest{.file = id, .name = name});
   };
 }
 
@@ -297,6 +323,7 @@ void AddLockOperations(fuse_lowlevel_ops& table) {
 fuse_lowlevel_ops MakeOperationTable() {
   fuse_lowlevel_ops table{};
   AddAttributeOperations(table);
+  AddExtendedAttributeOperations(table);
   AddNamespaceOperations(table);
   AddDirectoryOperations(table);
   AddHandleOperations(table);

@@ -138,8 +138,9 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
       const bool exists = co_await SaveSnapshot(shard, request, info);
       if (!exists) continue;
     }
+    const auto previous = shard.mount().kernel_directories().FindPermissions(info.id);
     RecordLookup(shard.mount(), path, info);
-    ReplyEntry(shard, request, info, start_time);
+    ReplyEntry(shard, request, info, start_time, previous);
     co_return Status();
   }
 }

@@ -103,8 +103,12 @@ Result<bool> SetAcl(const SetExtendedAttributeRequest& request, FileInfo& file) 
 Task<Result<ExtendedAttributesReply>> GetExtendedAttributes(
     Operation& operation, const GetExtendedAttributesRequest& request) {
   ExtendedAttributesReply reply;
-  SF_CO_ASSIGN_OR_RETURN(reply.file, co_await ReadFileAndPrefetch(operation, request.file));
-  SF_CO_ASSIGN_OR_RETURN(reply.attributes, co_await ReadUserAttributes(operation, request.file));
+  // The service may have cached the record, but not the user attributes.
+  SF_CO_ASSIGN_OR_RETURN(reply.file, co_await ReadFile(operation, request.file));
+  if (reply.file.user_attribute_version != 0) {
+    SF_CO_ASSIGN_OR_RETURN(reply.file, co_await ReadFileAndPrefetch(operation, request.file));
+    SF_CO_ASSIGN_OR_RETURN(reply.attributes, co_await ReadUserAttributes(operation, request.file));
+  }
   std::ranges::move(ListAcls(Permissions::FromFile(reply.file)),
                     std::back_inserter(reply.attributes));
   co_return reply;
