@@ -47,5 +47,5 @@ Medians of the second and third series, which ran in different sandboxes. In two
 | On 256 | 823 | 1,767 | 826 | 1,405 | 1,405, 1,326, 1,439 |
 | Its slowest open, s | 9.9 | 4.6 | 9.9 | 5.8 | 5.81, 6.14, 5.66 |
 
-The writes on 256 servers fell by a fifth, also in the undisturbed run. This is not diagnosed. That is the size from which [pools](placement-pools.md) apply, and the slowest open lasts about as long as the whole phase, so
-the next step is a profile of the creates there. The 128 KiB writes are lower only in the two disturbed runs, so a cost of the [commit delay](cpu-per-unit.md) is neither shown nor excluded.
+The writes on 256 servers fell by a fifth, also in the undisturbed run. That is the size from which [pools](placement-pools.md) apply, and the slowest open lasts about as long as the whole phase.
+[Opens of many ranks](open-storms.md) has the diagnosis. The 128 KiB writes are lower only in the two disturbed runs, so a cost of the [commit delay](cpu-per-unit.md) is neither shown nor excluded.

@@ -56,6 +56,23 @@ The other ranges are bounded by the servers, a session's open files or the event
 | 500,000 | 5.8 s | 3.9 s | 93 MiB |
 | 1,000,000 | 15.1 s | 10.6 s | 163 MiB |
 
+### A million real files
+
+Empty files in one directory, created with 2,000 calls in flight, on 8 servers, three services and three members. One run, at a load average of 85 to 150 on 32 cores. Times are cumulative.
+
+| Names | Creates | CPU time of the three members | Of the services | Largest member's peak memory | Largest service's |
+|--:|--:|--:|--:|--:|--:|
+| 125,000 | 18 s | 44 s | 18 s | 521 MiB | 80 MiB |
+| 250,000 | 42 s | 93 s | 38 s | 955 MiB | 80 MiB |
+| 500,000 | 96 s | 207 s | 80 s | 1,667 MiB | 95 MiB |
+| 1,000,000 | 191 s | 447 s | 159 s | 2,513 MiB | 98 MiB |
+
+Before [failed batches were merged again](open-storms.md#a-failed-batch), the third step alone took 119 s. After the stored outcomes had expired, `os.listdir` took 4.1, 5.8 and 5.6 s for another directory of 125,000 names,
+and 48, 67 and 51 s for the million, in alternation: 9 to 12 times as long for 8 times the names. The mount's peak memory was 42 and 149 to 153 MiB.
+
+In an earlier run, `stripeflow rm -r` on the mount removed 64,000 of the million at about 550 a second before I stopped it. The first rise of the [watermark](tombstones.md) then made every server list all its files and give each an entry,
+which took 3.4 cores on the eight servers, and a listing took 83 s meanwhile.
+
 ## Results
 
 600 files of 3,901 bytes, 64 servers, three services, built with -O1, in two alternating pairs. The 32 cores had a load of 60 to 210, so the rates show only ratios, and

@@ -20,7 +20,7 @@ took about 2 ms here.
 
 `BatchingStore` merges the transactions that arrive while earlier ones are in flight: identical reads
 once, and writes as one transaction with the union of their comparisons. If that fails, its members
-run alone. Nested transactions would give each its own outcome, but make the interface and the
+run alone; a large batch now [first reads its comparisons](open-storms.md#a-failed-batch). Nested transactions would give each its own outcome, but make the interface and the
 in-memory store larger for a rare case.
 
 4,000 connections from one process, three etcd members, three services and 64 registered servers,

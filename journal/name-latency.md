@@ -52,3 +52,19 @@ Creates were no faster (119 against 140), with capacity reports arriving in both
 - **A short size lease for small reads.** The first `fstat` of a read-only descriptor could lease the size for a few times its own latency, which leaves two queries of five.
 - **Lookups under the shared cache lease, in the mount.** `ls -l` makes 5.4 calls of `lookup` for each file. The service could pass on the rest of its 20 ms.
 - **Create, write and rename** makes 9 lookups for each file, and a rename's lookups and commit stay under the lock.
+
+## What remains
+
+Traces of the FUSE requests, with the service's counts for each file:
+
+| Workload | Serial steps | Bound |
+|---|---|---|
+| Python's `write_bytes` on 64 threads | 2.6 lookups, one reservation, one commit, one size query for its `fstat`, and the write | `fstat` must see another host's write, so a new file cannot skip that query. [Shared lookups](open-storms.md#changes) leave 2.0. |
+| `read_bytes` | About 5 lookups, and 5 size queries to 64 servers | 320 answers for each file. At 3,000 files a second, 32 cores have 33 µs for each, on both sides together; on the saturated host they took 140. The profile is flat: of the servers' samples, 30% are system calls and 25% the index. Only a short lease would remove queries. |
+| `ls -l` | 4 lookups from the service's cache and one `GETATTR` | Five requests of one thread. A third of the files missed their prefetched size on the saturated host. |
+| `rm -r` | One commit, which was 6.1 of 6.6 ms | A transaction, the member's status and the witnesses' flush follow each other, since each needs the result of the one before. |
+
+Renames and unlinks of several threads now [look their names up outside the lock](open-storms.md#changes). One thread gains nothing from that.
+
+An idle cluster of 256 servers used 1.4 to 2.1 cores on that host. About 1.0 is etcd and the services, with 150 transactions a second. With 64 servers they used 0.7, for as many transactions.
+A server wakes about 20 times a second, for 1.4 to 4 ms of CPU time in all. So 512 servers will miss 1.5 cores. Nothing was changed for that.
