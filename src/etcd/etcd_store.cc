@@ -16,6 +16,7 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kHedgeDelay = 400ms;
+constexpr Duration kMaxHedgeDelay = 2s;
 // A follower loses the proposals that it forwards to a dead leader, and reports that 7 s later.
 constexpr Duration kFirstAttemptTimeout = 1s;
 constexpr Duration kTransactionTimeout = 12s;
@@ -39,10 +40,13 @@ class EtcdStore final : public KeyValueDatabase {
         threads_(loop, "etcd-http", addresses_.size()) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override {
+    const TimePoint start_time = loop_.Now();
     auto call = CallAnyMember<TransactionResult>([&](std::size_t index, Duration timeout) {
       return client_->Execute(index, transaction, timeout);
     });
-    co_return co_await call;
+    Result<TransactionResult> result = co_await call;
+    if (result.ok() && transaction.has_writes()) write_latency_ = loop_.Now() - start_time;
+    co_return result;
   }
 
   Task<Result<DatabaseStatus>> GetStatus() override {
@@ -88,12 +92,16 @@ class EtcdStore final : public KeyValueDatabase {
   template <typename T>
   Task<Result<T>> CallAnyMember(Function<Task<Result<T>>(std::size_t, Duration)> send) {
     const TimePoint start_time = loop_.Now();
+    // All members wait for the same disks, so on slow ones a copy only adds load. Its comparisons
+    // also fail once the original is applied, which the caller takes for a conflict.
+    const Duration extra_delay =
+        std::clamp(3 * write_latency_, kHedgeDelay, kMaxHedgeDelay) - kHedgeDelay;
     Task<Result<T>> call = failover_.Call<T>(
         [&](std::size_t index) {
           // The timeout grows, so that a slow cluster still makes progress.
-          return send(index, kFirstAttemptTimeout + (loop_.Now() - start_time) / 2);
+          return send(index, kFirstAttemptTimeout + extra_delay + (loop_.Now() - start_time) / 2);
         },
-        start_time + kTransactionTimeout);
+        start_time + kTransactionTimeout, [&](std::size_t) { return start_time + extra_delay; });
     Result<T> result = co_await call;
     if (result.status().code() != ETIMEDOUT) co_return result;
     co_return MakeError(kMetaUnavailableError, "etcd is unavailable: {}",
@@ -170,6 +178,7 @@ class EtcdStore final : public KeyValueDatabase {
   const std::vector<std::string> addresses_;
   const std::string certificate_directory_;
   Failover failover_;
+  Duration write_latency_{};                          // Of the last write.
   std::vector<std::optional<std::uint64_t>> quotas_;  // Of the members that answer.
   std::uint64_t min_quota_ = 0;
   std::vector<std::uint64_t> member_ids_;
