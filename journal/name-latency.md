@@ -67,4 +67,4 @@ Traces of the FUSE requests, with the service's counts for each file:
 Renames and unlinks of several threads now [look their names up outside the lock](open-storms.md#changes). One thread gains nothing from that.
 
 An idle cluster of 256 servers used 1.4 to 2.1 cores on that host. About 1.0 is etcd and the services, with 150 transactions a second. With 64 servers they used 0.7, for as many transactions.
-A server wakes about 20 times a second, for 1.4 to 4 ms of CPU time in all. So 512 servers will miss 1.5 cores. Nothing was changed for that.
+A server wakes about 20 times a second, for 1.4 to 4 ms of CPU time in all. On an idle host, 512 servers used 1.7 cores, against a target of 1.5. Nothing was changed for that.

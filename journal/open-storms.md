@@ -47,6 +47,20 @@ The service now reads the compared keys, refuses the transactions that cannot ap
 
 One run each. The first had a listing between its steps, and half the load at its start.
 
+## On an idle host
+
+Two runs with all changes but the last one in the table, and with other work of this release. They did not alternate with the earlier build, so no single change is credited.
+
+| Figure | 256 servers, before | After | 512 servers | Target |
+|---|--:|--:|--:|--:|
+| Writes, MiB/s | 1,405 | 2,502 (one run) | 1,760; 1,997 | 3,000 |
+| Slowest open, s | 5.8 | 3.1; 3.0 | 8.7; 8.0 | 2 on 512 |
+| Idle cores | | 1.2 | 1.7 | 1.5 on 512 |
+
+**The targets are missed.** The slowest open still lasts about as long as the phase, which is 3.3 and 8 to 9 s. A create passes about 14 wake-ups under the directory's lock, and each probably waits for a core that is moving data; that was not traced on the idle host.
+In the profile of 256 servers on the busy host, the servers had 66% of the samples, the mounts 23%, and etcd and the services 12%. A quarter of the servers' share was disk threads, mostly the first use of their memory; the rest is the [flat profile](cpu-per-unit.md).
+The 20,000 ranks were not measured again for this entry.
+
 ## Not kept or not built
 
 | Option | Outcome |
