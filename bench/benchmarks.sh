@@ -116,6 +116,24 @@ run_restart() {
   done
 }
 
+# Each restart begins as soon as the restarted servers are healthy, with empty caches.
+run_cold_restart() {
+  local repeat reader_count write_result
+  create_capped_disks 8 2304
+  cap_disks array 100
+  for ((repeat = 0; repeat < ${REPEAT_COUNT:-3}; repeat++)); do
+    create_cluster
+    write_result=$(run_phase write : --processes 4000 --transfer-size 512KiB --total-size 12000MiB)
+    for reader_count in 4000 3040 4000 4000; do
+      stop_cluster
+      start_cluster
+      wait_until_healthy
+      record_result "cold_restart: $reader_count readers" "$write_result" \
+        "$(run_phase read : --transfer-size 512KiB --processes "$reader_count")"
+    done
+  done
+}
+
 run_outage() {
   restart_first_server() {
     sleep 2

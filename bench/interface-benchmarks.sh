@@ -63,6 +63,24 @@ run_model_calls() {
     --pattern strided --transfer-size 47008
 }
 
+# The first table of docs/performance.md: large and small calls with each redundancy.
+run_main_job() {
+  local interfaces=(preload) cluster_options=() redundancy workload=(--processes 256 --total-size 6GiB)
+  local strided=(--processes 256 --total-size 2GiB --pattern strided --transfer-size 47008)
+  create_capped_disks 16 1024
+  cap_disks flash 100
+  for redundancy in parity none parity2; do
+    cluster_options=(--redundancy "$redundancy")
+    measure_interfaces "main_job: flash $redundancy 16MiB" "${workload[@]}" --transfer-size 16MiB
+    measure_interfaces "main_job: flash $redundancy shared 1MiB" "${workload[@]}" --pattern shared
+    measure_interfaces "main_job: flash $redundancy strided 47008" "${strided[@]}"
+  done
+  cluster_options=()
+  cap_disks array 100
+  measure_interfaces "main_job: array parity 16MiB" "${workload[@]}" --transfer-size 16MiB
+  measure_interfaces "main_job: array parity shared 1MiB" "${workload[@]}" --pattern shared
+}
+
 run_interfaces() {
   local interfaces=(api mount preload)
   create_capped_disks 16 1024
