@@ -16,7 +16,7 @@ constexpr const char* kUsage =
     "usage: field_io write|read mpiio|hdf5|netcdf|pnetcdf collective|independent|nonblocking\n"
     "                LEVEL_COUNT SEED PATH...\n"
     "Each level has 362 x 722 doubles. Rank r opens PATH number r modulo the number of paths.\n"
-    "HDF5 and netCDF have no nonblocking mode.\n";
+    "HDF5 and netCDF have no nonblocking mode. Prints the time from the open to the close.\n";
 
 int Run(const std::vector<std::string>& arguments) {
   const std::map<std::string, void (*)(const Transfer&, Field&)> formats = {
@@ -42,7 +42,11 @@ int Run(const std::vector<std::string>& arguments) {
   Field field = expected;
   if (!transfer.is_write) std::fill(field.values.begin(), field.values.end(), -1);
 
+  MPI_Barrier(MPI_COMM_WORLD);
+  const double start_time = MPI_Wtime();
   formats.at(arguments[1])(transfer, field);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) std::printf("seconds=%.6f\n", MPI_Wtime() - start_time);
 
   const auto mismatch =
       std::mismatch(field.values.begin(), field.values.end(), expected.values.begin());
