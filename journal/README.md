@@ -133,6 +133,7 @@ replaced mechanisms that had caused several:
 - [How `stripeflow bench` measures](benchmark-method.md)
 - [Baseline](baseline.md)
 - [Figures of release 0.2.0](figures-0.2.0.md)
+- [Figures of release 0.3.0](figures-0.3.0.md)
 - [What the fixes of 0.4.0 cost a checkpoint](costs-0.4.0.md)
 - [What the changes of 0.5.0 gained, and the missed targets](figures-0.5.0.md)
 - [Release 0.5.0 on 107 machines](machines-0.5.0.md)

@@ -115,7 +115,7 @@ Three changes were kept on the evidence of a profile on a busy machine, and were
 
 What remains is spread thinly. Of all samples, wake-ups and context switches take 15%, the five copies 20% and the index thread 14%.
 
-The result, in [three alternating runs](../docs/performance.md#cpu-time), is 5.39 s/GB against 7.84 for 0.2.0: 31% less, and 1.8 times the bare program. The first step above had gained 11%. The
+The result, in [three alternating runs](figures-0.3.0.md#cpu-time), is 5.39 s/GB against 7.84 for 0.2.0: 31% less, and 1.8 times the bare program. The first step above had gained 11%. The
 changes here account for little of the rest. Most of it probably comes from the concurrent opens and the longer run, through their larger batches. The target is missed.
 
 One server with 64 KiB calls is bound by its protocol loop, at about 30 µs for a call. 4 GB/s needs 16, or several protocol loops, with the versions and the flow scheduler divided among them. That was not built.

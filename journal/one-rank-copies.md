@@ -77,4 +77,4 @@ The rank polls with `sched_yield` for up to 3 ms, and then with an ioctl every m
 None was kept. **The 16 MiB write stays 2.4 ms behind the C API, about the time of its copy, although its pieces overlap.** I did not find the cause. The first 256 MiB call also
 takes 200 ms, for the page faults of its buffer in both processes.
 
-[Performance](../docs/performance.md#one-client) has the result.
+[The page of 0.3.0](figures-0.3.0.md#one-client) has the result.

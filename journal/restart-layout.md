@@ -110,7 +110,7 @@ the bytes and the restart fell to 10% of raw. The client now stops reading ahead
 
 ### On loop devices
 
-[Performance](../docs/performance.md#restart-of-thousands-of-readers) has the run on ededebb. An earlier one on ca643f5, which still widened reads, gave
+[The page of 0.3.0](figures-0.3.0.md#restart-of-thousands-of-readers) has the run on ededebb. An earlier one on ca643f5, which still widened reads, gave
 these MiB/s of 305, in the order of that table: 276, 270, 252, 268 and 291 with a file each, and 266, 264, 262, 218 and 198 with a shared file.
 So the rewritten shared file repeats its 72% with 3,040 readers there, while machines gave 88%. The cause is not known. One difference is that calls
 of 192 KiB use the client's read-ahead, which was off on the machines.
