@@ -49,3 +49,27 @@ Medians of the second and third series, which ran in different sandboxes. In two
 
 The writes on 256 servers fell by a fifth, also in the undisturbed run. That is the size from which [pools](placement-pools.md) apply, and the slowest open lasts about as long as the whole phase.
 [Opens of many ranks](open-storms.md) has the diagnosis. The 128 KiB writes are lower only in the two disturbed runs, so a cost of the [commit delay](cpu-per-unit.md) is neither shown nor excluded.
+
+## The main job, real programs and faults
+
+Three further series on the idle host gave the other tables of [Performance](../docs/performance.md).
+
+| Series | Commit | Compared with | Seconds that the virtual CPUs waited in each run of about 450 s |
+|---|---|---|---|
+| `main_job`, `scale_model`, `cold_restart` | 9a6b7d6 | 6ada131 | 332, 163, 17 |
+| Real programs, rows without caps, `rebuild` | f520085 | 0.4.0 | 414, 8, 209 |
+| `overload`, `failover`, 16 collective ranks, 512 servers | 85ac3c8 | | 31, 19, 10. The first run reached the series' timeout before it printed its results. |
+
+| Finding | Evidence | State |
+|---|---|---|
+| The slow cold restarts of 0.4.0 (34 and 44% of raw in two of four runs) did not recur | Nine restarts of 4,000 readers gave 763 to 774 MiB/s of 814. | The cause was never found, so no change is credited. |
+| 3,040 readers of 4,000 files on arrays get 64% | 525, 517 and 517 MiB/s. The servers' RSS rose from 125 to 206 MiB. | Missed. [The layout](restart-layout.md) has the roofline; an idle rewrite had no time to run. |
+| `scale_model` failed once with `ENOSPC` | Server 33 reached its capacity of 574 MiB, where an even share is 520. That run began at 299 MiB/s on a disturbed host. | Not diagnosed; the logs were lost with the sandbox. [Handoffs](write-handoff.md) from servers that only seemed slow are the first suspect. |
+| Strided writes are slower with `none` than with parity | 336, 677 and 590 MiB/s, against 461, 822 and 703, at 12 to 17 CPU s/GB against 9 to 12. | Not diagnosed. |
+| An `open` can last for most of a phase of 16 MiB writes | Up to 4.5 s of 4.6; the baseline has up to 3.0 s. | Not diagnosed. The disks stay busy meanwhile. |
+| 64 collective ranks get 43%, and write-behind adds little | On tmpfs, 997 MiB took 3.9 to 4.2 s with PnetCDF, and 1.0 s with 16 ranks. Adding the disks' 5.7 s predicts 50% and 74%; the runs without disturbance gave 50% and 74%. | So the exchange and the writes do not overlap, even with write-behind. Why not is open. |
+| netCDF-4 gets half of PnetCDF's rate | `run --summary` shows 199 MiB written for a file of 100 MiB. The program leaves the library's fill values on. | The program's cost. It is kept, because it is the library's default. |
+| `tar` and `nccopy` miss their targets with write-behind | 36 and 10.5 MiB/s; for `tar` that is 0.27 ms for each call. | The [lease for a sole writer](write-behind-for-real-programs.md) is not built. |
+| One process under `run` is slower than in 0.3.0 | 1,890 / 2,787 MiB/s with 256 MiB calls, against [3,153 / 4,218](figures-0.3.0.md#against-earlier-commits) in another sandbox. The C API has 3,183 / 5,292, against 3,675 / 5,845. | The library [no longer overlaps its copy](exact-calls.md) with the transfer. No alternating run separates that from other costs. |
+| One storage host writes 2.7 GB/s, not 8 | Its servers use 3.4 CPU s/GB, so 12 cores bound it at 3.5 GB/s. The target needs 1.5. | See [CPU time for each unit](cpu-per-unit.md). |
+| A rebuild beside a checkpoint gets 17% of a disk, not 50% | 51 to 54 MiB in 12 s, while the job keeps 91%. Fifteen of 16 disks leave the job 94% at most, and rebuilding half a disk's rate reads several times that. | Missed. |
