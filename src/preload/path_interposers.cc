@@ -94,6 +94,14 @@ int mkostemp(char* path, int flags) {
   return CheckCall(AT_FDCWD, path, SF_NEXT(mkostemp)(path, flags));
 }
 
+int mkstemps(char* path, int suffix_size) {
+  return CheckCall(AT_FDCWD, path, SF_NEXT(mkstemps)(path, suffix_size));
+}
+
+int mkostemps(char* path, int suffix_size, int flags) {
+  return CheckCall(AT_FDCWD, path, SF_NEXT(mkostemps)(path, suffix_size, flags));
+}
+
 char* mkdtemp(char* path) noexcept { return CheckCall(AT_FDCWD, path, SF_NEXT(mkdtemp)(path)); }
 
 int mkdir(const char* path, mode_t mode) noexcept {
@@ -222,6 +230,8 @@ int fstatat64(int directory, const char* path, struct stat64* attributes, int fl
 [[gnu::alias("freopen")]] FILE* freopen64(const char*, const char*, FILE*);
 [[gnu::alias("mkstemp")]] int mkstemp64(char*);
 [[gnu::alias("mkostemp")]] int mkostemp64(char*, int);
+[[gnu::alias("mkstemps")]] int mkstemps64(char*, int);
+[[gnu::alias("mkostemps")]] int mkostemps64(char*, int, int);
 [[gnu::alias("truncate")]] int truncate64(const char*, off64_t) noexcept;
 
 }  // extern "C"

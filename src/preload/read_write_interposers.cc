@@ -70,7 +70,8 @@ ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset, 
   const auto system_call = [&] {
     return SF_NEXT(pwritev2)(descriptor, buffers, count, offset, flags);
   };
-  if (!AreFlagsRedundant(flags)) return system_call();
+  if (!AreFlagsRedundant(flags))
+    return stripeflow::preload::CheckVectorWriteResult(descriptor, buffers, count, system_call());
   return ExecuteDataCall({descriptor, true, MakeSpan(buffers, count), offset}, system_call);
 }
 

@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <cstdarg>
 #include <cstdlib>
 #include <span>
 #include <utility>
@@ -20,6 +21,7 @@
 // glibc exports its list of open streams, but no header declares it.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" {
+int __vdprintf_chk(int descriptor, int flag, const char* format, std::va_list arguments);
 extern FILE* _IO_list_all;
 void _IO_list_lock();
 void _IO_list_unlock();
@@ -82,6 +84,13 @@ ssize_t CheckWriteResult(int descriptor, std::size_t size, ssize_t result) {
   return CheckError(descriptor, result);
 }
 
+ssize_t CheckVectorWriteResult(int descriptor, const iovec* buffers, int count, ssize_t result) {
+  // Only a success shows that `buffers` is readable.
+  std::size_t size = 0;
+  for (const iovec& buffer : std::span(buffers, result > 0 ? count : 0)) size += buffer.iov_len;
+  return CheckWriteResult(descriptor, size, result);
+}
+
 int CheckStream(FILE* stream) {
   if (::__fwritable(stream) == 0 || stream->_fileno < 0 || !IsLimited(stream->_fileno)) return 0;
   const int result = ::__fpending(stream) != 0 ? std::fflush(stream) : 0;
@@ -96,12 +105,35 @@ ssize_t write(int descriptor, const void* data, size_t size) {
 }
 
 ssize_t writev(int descriptor, const iovec* buffers, int count) {
-  const ssize_t result = SF_NEXT(writev)(descriptor, buffers, count);
-  // Only a success shows that `buffers` is readable.
-  std::size_t size = 0;
-  for (const iovec& buffer : std::span(buffers, result > 0 ? count : 0)) size += buffer.iov_len;
-  return CheckWriteResult(descriptor, size, result);
+  return CheckVectorWriteResult(descriptor, buffers, count,
+                                SF_NEXT(writev)(descriptor, buffers, count));
 }
+
+int vdprintf(int descriptor, const char* format, std::va_list arguments) {
+  return CheckError(descriptor, SF_NEXT(vdprintf)(descriptor, format, arguments));
+}
+
+int dprintf(int descriptor, const char* format, ...) {
+  std::va_list arguments;
+  va_start(arguments, format);
+  const int result = vdprintf(descriptor, format, arguments);
+  va_end(arguments);
+  return result;
+}
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the fortified forms.
+int __vdprintf_chk(int descriptor, int flag, const char* format, std::va_list arguments) {
+  return CheckError(descriptor, SF_NEXT(__vdprintf_chk)(descriptor, flag, format, arguments));
+}
+
+int __dprintf_chk(int descriptor, int flag, const char* format, ...) {
+  std::va_list arguments;
+  va_start(arguments, format);
+  const int result = __vdprintf_chk(descriptor, flag, format, arguments);
+  va_end(arguments);
+  return result;
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 ssize_t sendfile(int target, int source, off_t* offset, size_t size) noexcept {
   return CheckError(target, SF_NEXT(sendfile)(target, source, offset, size));

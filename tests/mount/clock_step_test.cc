@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <array>
 
 #include "base/clock_offsets.h"
@@ -43,6 +45,12 @@ TEST_F(ClockStepTest, ChangesOfTheTimesTakeEffectAfterABackwardStep) {
   }
   for (const char* name : {"set", "open-set", "library-set"})
     EXPECT_EQ(GetAttributes(GetSecondPath(name)).st_mtime, 5) << "name=" << name;
+
+  // A known issue: the time of the last write hides that of a new link.
+  const timespec change_time = GetAttributes(GetPath("written")).st_ctim;
+  ASSERT_EQ(::link(GetPath("written").c_str(), GetPath("link").c_str()), 0);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NE(GetAttributes(GetPath("written")).st_ctim.tv_nsec, change_time.tv_nsec), "st_ctim");
 }
 
 }  // namespace

@@ -132,9 +132,11 @@ class UnservedCallTest : public DeadMountTest {
       start_job stat 'test -e $FIRST/file'
       start_job mkdir 'mkdir local/relative/new'
       start_job list 'ls $FIRST'
+      start_job suffix 'python3 -c "import ctypes as C, sys; C.CDLL(None).mkstemps(C.create_string_buffer(sys.argv[1].encode()), 3)" $FIRST/XXXXXX.h5'
       start_job other 'echo text > $SECOND/file; cat $SECOND/missing missing ${FIRST%/}2'
       )sh" + fault + "\nfinish_jobs");
-    EXPECT_EQ(result.output, "open=74 stream=74 stat=74 mkdir=74 list=74 other=0 ") << result;
+    EXPECT_EQ(result.output, "open=74 stream=74 stat=74 mkdir=74 list=74 suffix=74 other=0 ")
+        << result;
   }
 };
 
