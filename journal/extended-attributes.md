@@ -42,8 +42,19 @@ For a regular file, the independent test found worse. After another host's appen
 a change of an ACL were wrongly granted or refused, and none of 3,529 after a `chmod`. The lookup now refreshes the inode through the hidden directory instead, which drops the ACL and sets the mode: 0 of 761.
 
 Two of four seeds of the random test had shown such an `EPERM`, and still did afterwards. Their cause is the older invalidation in `DirectoryPermissions`, for a directory
-that the host has used within 1 s: without it, both pass. It prevents a false permission, and I found no way to keep that without the false refusal, so this is a known issue.
-The random test's `chmod` keeps the sticky bit for that reason.
+that the host has used within 1 s: without it, both pass. See [the next section](#two-older-faults).
+
+## Two older faults
+
+The independent test found both with `chmod` and `chown` alone, also in 0.4.0.
+
+| Fault | Cause | Fix | Before → after |
+|---|---|---|---|
+| While a host writes a file, or its size changes, the next `access` or `open` there misses another host's `chmod`. | The kernel discards the replies to both the lookup and the `getattr`. Only the next write refreshed the inode. | The `getattr` refreshes it first, once for each change. A first version did so only for open or written files, which left out a `stat` during another host's appends. | About 6% of the changes, or 0.3% with `stat` → 0 of 6,881 |
+| The new owner of a directory gets `EPERM` from the first `chmod`. | The invalidation against older replies also discards the lookup's own, and the owner check sends no `getattr`. | A lookup that shows a new owner, group or sticky bit waits until the older replies have expired, at most 1.02 s, and repeats. A change through the same mount causes none, unless a concurrent lookup shows it first. | 30 of 30 → 0 of 32 |
+
+For the second, an `ESTALE` reply would also get a new lookup, but the kernel then detaches the mounts on and below that directory.
+The wait could be shorter if the mount tracked which threads have processed their replies. A second change during the wait can still give the `EPERM`.
 
 ## Counts
 
@@ -79,5 +90,4 @@ The mode is read again with the ACL, since that of a tree's listing may be minut
 ## Tests
 
 `ExtendedAttributeTest` runs 800 random calls by four users, alternately on two mounts and on the local file system, and compares each result and the trees.
-The independent test compared 15,000 calls with ext4 under faults of the services and etcd, and covered drains, rebalances, restores and the files of 0.4.0. It confirmed one limit that `chmod` has too:
-while a host writes to a file, its kernel can miss another host's change for one call. An `open` was then sometimes refused, but never wrongly granted.
+The independent test compared 15,000 calls with ext4 under faults of the services and etcd, and covered drains, rebalances, restores and the files of 0.4.0.

@@ -74,8 +74,7 @@ auto RunAs(uid_t uid, gid_t gid, Function function) {
   return result;
 }
 
-// Keeps the sticky bit, whose change another mount's next setxattr can miss: see
-// docs/known-issues.md.
+// Keeps the sticky bit, whose change delays another mount's next lookup by up to 1 s.
 int ChangeMode(const std::string& path, mode_t mode) {
   struct stat status {};
   if (::stat(path.c_str(), &status) != 0) return errno;
@@ -263,7 +262,6 @@ TEST_F(ExtendedAttributeTest, ANewOwnerCanSetTheAclInItsFirstCall) {
     ASSERT_EQ(SetAttribute(GetSecondPath(name), kAccessAcl, MakeAcl(0750, 0)), 0);
     ASSERT_EQ(::chown(GetSecondPath(name).c_str(), kUser, kGroup), 0);
   }
-  std::this_thread::sleep_for(1100ms);
   for (const char* name : {"directory", "file"}) {
     const auto set_acl = [&] { return SetAttribute(GetPath(name), kAccessAcl, MakeAcl(0770, 7)); };
     EXPECT_EQ(RunAs(kUser, kGroup, set_acl), 0) << name;

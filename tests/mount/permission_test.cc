@@ -100,11 +100,22 @@ TEST_F(PermissionTest, AnotherMountsChangeOfModeAppliesDuringWrites) {
   }
   for (int round = 0; round < 10; ++round) {
     ASSERT_EQ(::chmod(GetSecondPath("file").c_str(), 0666), 0);
-    ASSERT_TRUE(WaitUntil([&] { return OpenAsUser(path, O_RDWR) == 0; }, 2s));
+    ASSERT_EQ(OpenAsUser(path, O_RDWR), 0);
+    ASSERT_EQ(::chmod(GetSecondPath("file").c_str(), 0644), 0);
+    ASSERT_EQ(RunAsUser([&] { return GetErrno(::access(path.c_str(), W_OK)); }), EACCES);
     ASSERT_EQ(::chmod(GetSecondPath("file").c_str(), 0600), 0);
     const auto truncate = [&] { return GetErrno(::truncate(path.c_str(), 1)); };
     ASSERT_EQ(round % 2 == 0 ? OpenAsUser(path, O_RDONLY) : RunAsUser(truncate), EACCES);
   }
+}
+
+// The kernel checks the owner by its lookup alone.
+TEST_F(PermissionTest, ADirectorysNewOwnerCanChangeItsModeOnAnotherMount) {
+  const std::string path = GetPath("directory");
+  ASSERT_EQ(::mkdir(path.c_str(), 0755), 0);
+  GetAttributes(path);
+  ASSERT_EQ(::chown(GetSecondPath("directory").c_str(), kUser, kGroup), 0);
+  EXPECT_EQ(RunAsUser([&] { return GetErrno(::chmod(path.c_str(), 0700)); }), 0);
 }
 
 // The kernel checks the sticky bit against the file that its lookup found.

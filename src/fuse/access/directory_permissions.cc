@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "fuse/names/namespace_hints.h"
+
 namespace stripeflow::mount {
 namespace {
 
@@ -33,10 +35,26 @@ std::optional<Permissions> DirectoryPermissions::Find(FileId id, TimePoint min_r
   return entry->second.permissions;
 }
 
-bool DirectoryPermissions::TakeHiddenChange(FileId id) {
+TimePoint DirectoryPermissions::ScheduleLookup(const FileInfo& info, TimePoint now) {
+  if (info.type != FileType::kDirectory) return now;
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find(info.id);
+  if (found == entries_.end()) return now;
+  Entry& entry = found->second;
+  if (info.permission_version > entry.permissions.version && now < entry.expiry &&
+      !HaveEqualOwnership(entry.permissions, Permissions::FromFile(info))) {
+    entry = {.permissions = Permissions::FromFile(info),
+             .expiry = now + kReplyLifetime,
+             .min_lookup_time = entry.expiry + kRoundedDirectoryAttributeTimeout};
+  }
+  return entry.min_lookup_time;
+}
+
+bool DirectoryPermissions::TakeHiddenChange(FileId id, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   const auto entry = entries_.find(id);
-  return entry != entries_.end() && std::exchange(entry->second.has_hidden_change, false);
+  return entry != entries_.end() && (std::exchange(entry->second.has_hidden_change, false) ||
+                                     now < entry->second.min_lookup_time);
 }
 
 void DirectoryPermissions::RemoveExpired(TimePoint now) {

@@ -20,8 +20,14 @@ class DirectoryPermissions {
   // Returns the newest permissions that a recent reply has had, unless the last one was before
   // `min_reply_time`.
   std::optional<Permissions> Find(FileId id, TimePoint min_reply_time = TimePoint::min());
-  // Returns true once after a change that an earlier reply may hide.
-  bool TakeHiddenChange(FileId id);
+  // Call it with the result of each lookup, which must be repeated at the returned time if that is
+  // later than `now`. The kernel checks the owner and the sticky bit without a getattr request, so
+  // a reply that changes those must not be discarded, and waits until the earlier ones have
+  // expired.
+  TimePoint ScheduleLookup(const FileInfo& info, TimePoint now);
+  // Returns true once after a change that an earlier reply may hide, and before the time from
+  // ScheduleLookup.
+  bool TakeHiddenChange(FileId id, TimePoint now);
   // Forgets the directories whose replies the kernel has had time to process.
   void RemoveExpired(TimePoint now);
 
@@ -30,6 +36,7 @@ class DirectoryPermissions {
     Permissions permissions;
     TimePoint expiry = TimePoint::min();
     bool has_hidden_change = false;
+    TimePoint min_lookup_time = TimePoint::min();
   };
 
   std::mutex mutex_;

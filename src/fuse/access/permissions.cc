@@ -1,6 +1,7 @@
 #include "fuse/access/permissions.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -58,6 +59,11 @@ Caller DescribeCaller(const fuse_ctx& context) {
     caller.mapped_gids = ReadMappedIds(context.pid, "gid_map");
   }
   return caller;
+}
+
+bool HaveEqualOwnership(const Permissions& left, const Permissions& right) {
+  return left.uid == right.uid && left.gid == right.gid &&
+         ((left.mode ^ right.mode) & S_ISVTX) == 0;
 }
 
 Status CheckOpen(const fuse_ctx& context, const Permissions& file, int flags,

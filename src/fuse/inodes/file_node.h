@@ -134,8 +134,8 @@ class FileNode {
   bool UpdatePermissions(const FileInfo& info);
   // Call it after UpdatePermissions, for a request that was sent after `start_time`.
   void RecordModeQuery(TimePoint start_time);
-  // Await it before each getattr reply to a caller outside the mount's PID namespace, whose groups
-  // and capabilities only the kernel can check.
+  // Await it before each getattr reply, which a write or a change of the size can make the kernel
+  // discard. It acts once for each change of the permissions.
   Task<> RefreshKernelPermissions();
   // Returns the ACL for a getxattr reply, which the kernel may cache.
   ExtendedAttributes PrepareAclReply();

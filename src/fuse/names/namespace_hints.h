@@ -16,7 +16,9 @@ namespace stripeflow::mount {
 
 // How old the attributes of a directory may be when the kernel uses them.
 inline constexpr Duration kDirectoryAttributeTimeout = 10ms;
-// The same, with the time of the lookup that precedes the use in one system call.
+// The kernel rounds that up to its clock ticks.
+inline constexpr Duration kRoundedDirectoryAttributeTimeout = 2 * kDirectoryAttributeTimeout;
+// The first, with the time of the lookup that precedes the use in one system call.
 inline constexpr Duration kMaxDirectoryAttributeAge = 100ms;
 
 // The answer to a lookup request that may be from before the request's system call.

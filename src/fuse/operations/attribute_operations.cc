@@ -60,8 +60,7 @@ void ReplyAttributesWithoutData(Shard& shard, Request& request, FileInfo info) {
 // invalidation does that, but also discards the reply, and the kernel checks the owner and the
 // sticky bit without asking again.
 bool ShouldDropAcl(const Permissions& cached, const Permissions& current) {
-  return ListAcls(cached) != ListAcls(current) && cached.uid == current.uid &&
-         cached.gid == current.gid && ((cached.mode ^ current.mode) & S_ISVTX) == 0;
+  return ListAcls(cached) != ListAcls(current) && HaveEqualOwnership(cached, current);
 }
 
 void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info,
@@ -69,7 +68,7 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info,
   Mount& mount = shard.mount();
   mount.directories().PrepareReply(info, shard.loop().Now());
   const bool has_changed = previous && previous->version != info.permission_version;
-  if (mount.directories().TakeHiddenChange(info.id) ||
+  if (mount.directories().TakeHiddenChange(info.id, shard.loop().Now()) ||
       (has_changed && ShouldDropAcl(*previous, Permissions::FromFile(info)))) {
     // This also expires the attributes, so the permission check asks for them again.
     KernelInode(mount.connection(), info.id).DiscardPendingReplies();
@@ -164,7 +163,8 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
     if (size) co_return co_await ReplyWithoutQuery(shard, request, *node, saved->info, *size);
   }
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, *node, saved));
-  if (request.caller().pid == 0) co_await node->RefreshKernelPermissions();
+  // Writes and changes of the size make the kernel discard the replies to lookup and getattr.
+  co_await node->RefreshKernelPermissions();
   co_await node->backing.CorrectSize();
   const std::uint64_t size = node->queried_size();
   const fuse_entry_param entry = MakeRegularEntry(info, size, node->queried_data_size());

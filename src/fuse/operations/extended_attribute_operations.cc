@@ -9,9 +9,6 @@
 namespace stripeflow::mount {
 namespace {
 
-// No lookup precedes a call on the mount point. The kernel rounds the timeout up to clock ticks.
-constexpr Duration kMaxDirectoryAclAge = 2 * kDirectoryAttributeTimeout;
-
 void ReplyValue(Request& request, const std::string& value, std::size_t max_size) {
   if (max_size == 0) {
     request.Reply(fuse_reply_xattr, value.size());
@@ -74,9 +71,11 @@ bool TryGetExtendedAttribute(Mount& mount, fuse_req_t raw, FileId id, std::strin
     Request(raw).ReplyStatus(EOPNOTSUPP);
     return true;
   }
+  // No lookup precedes a call on the mount point, so an older ACL may be outdated.
   const TimePoint now = mount.GetNamespaceShard().loop().Now();
   const std::optional<Permissions> directory =
-      IsAclName(name) ? mount.directories().Find(id, now - kMaxDirectoryAclAge) : std::nullopt;
+      IsAclName(name) ? mount.directories().Find(id, now - kRoundedDirectoryAttributeTimeout)
+                      : std::nullopt;
   if (!directory) return false;
   Request request(raw);
   ReplyAttribute(request, ListAcls(*directory), name, max_size);

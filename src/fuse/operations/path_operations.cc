@@ -123,12 +123,22 @@ void RecordLookup(Mount& mount, const PathReference& path, const FileInfo& file)
 
 Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
   const bool is_retrying = IsRetrying(shard, request);
+  bool has_waited = false;
   for (FileId deleted_id = 0;;) {
     TimePoint start_time;
     const Result<FileInfo> result = co_await LookUpName(shard, request, path, start_time);
     shard.mount().hints().RecordSearch(request.caller().pid, path.base, shard.loop().Now());
     if (result.status().code() == ENOENT) shard.mount().kernel_directories().RecordRemoval(path, 0);
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, result);
+    const TimePoint now = shard.loop().Now();
+    // Only once, so that a series of changes cannot starve the lookup.
+    const TimePoint lookup_time =
+        has_waited ? now : shard.mount().directories().ScheduleLookup(info, now);
+    if (lookup_time > now) {
+      has_waited = true;
+      co_await SleepUntil(shard.loop(), lookup_time);
+      continue;
+    }
     const bool is_answered = co_await ReplyIfRenamedConcurrently(shard, request, path, info);
     if (is_answered) co_return Status();
     shard.mount().hints().SaveLookup(request.caller().pid, path, info, start_time,
