@@ -1,6 +1,6 @@
 # Failover and the host engine on 64 machines
 
-The hardware is that of [Scale](../docs/scale.md). Rates are MiB/s through `run`, from single runs. This entry has the
+The hardware is [below](#hardware-and-method). Rates are MiB/s through `run`, from single runs. This entry has the
 intermediate and the bad runs, and what each taught.
 
 ## Healthy runs
@@ -136,3 +136,67 @@ The wrong size of the second round was a truncate that committed during a catch-
 
 Three gaps that we had found by reading were all real, and each was reproduced before its fix: segment boundaries that `LogVerifier` did not compare,
 damage marks from a superseded process, and a scan that waited for an absent disk because of a repaired peer.
+
+## The published figures of 0.3.0
+
+### Hardware and method
+
+| Role | Virtual machines, 2 cores each | Notes |
+|---|--:|---|
+| Storage | 64 | ext4. The hypervisor caps each disk at 100 MiB/s, so *raw* is 6,400 MiB/s. An *array* also has a cap of 400 IOPS. |
+| Metadata | 3 | etcd and `stripeflow meta` |
+| Clients | 80 | One mount and 50 processes each, under `stripeflow run` |
+
+Round trips take 2 to 3 ms. Traffic crosses tunnels that use the machines' own cores, and processors differ by up to
+a factor of 2. Settings are the defaults, with parity, which limits a write to 97% of raw, except for `--rebuild-delay 30s`.
+Figures are from commit ededebb, and are single runs unless stated. No call failed, and every restart verified every byte that it read.
+
+Six servers' machines were replaced beforehand, because their hypervisors withheld CPU time. With them, the checkpoint
+reached 78% of raw and the restart 74%.
+
+### Checkpoint and restart
+
+A file for each process, 4 MiB calls, 156 GiB, three runs back to back. The servers were not restarted before a read;
+their caches hold 5% of the data.
+
+| Phase | Median MiB/s | Worst | Of raw | Call p50, p99, maximum, s | Slowest open, s |
+|---|--:|--:|--:|---|--:|
+| Checkpoint | 5,726 | 5,481 | 89% | 2.6, 3.2, 5.0 | 2.3 |
+| Restart | 6,210 | 6,180 | 97% | 2.5, 3.0, 3.9 | 0.9 |
+
+Between the opens and the last hosts' tail, the checkpoint runs at 96% of raw. The targets are 90% for the whole checkpoint and 2 s for
+the slowest open, and **it misses both**. `stripeflow rm -r` removes the 4,000 files in seconds, but one process needs over three
+minutes through a mount.
+
+| Restart of 375 GiB | MiB/s | Of raw | Target |
+|---|--:|--:|---|
+| Started 2 s after the servers, which had all lost power | 6,232 | 97% | 90%: met |
+| Array, 4,000 readers; the cap appeared just before | 5,879 | 92% | 90%: met |
+| Array, 3,040 readers, after 120 s of idle time; stopped halfway | 1,680 | 26% | 80%: [**missed**](restart-layout.md#why-64-machines-gave-26) |
+
+### A model's calls
+
+One shared file unless stated. The times include the opens, which take up to 1.2 s, or 3.3 s with many files.
+
+| Calls | Seconds | Write MiB/s | Of raw | Read MiB/s | Of raw | Target |
+|---|--:|--:|--:|--:|--:|---|
+| 1 MiB | 37 | 5,461 | 85% | 6,189 | 97% | 88%: **the write misses it** |
+| 1 KiB to 8 MiB, unaligned | 15 | 5,325 | 83% | 5,958 | 93% | |
+| The same, to 4,000 files of Zipf-distributed sizes | 23 | 5,147 | 80% | | | |
+| 47,008 bytes, strided | 28 | 2,155 | 34% | 4,289 | 67% | Write 60%: **missed** |
+
+### A lost machine
+
+One server's machine was destroyed 14 s into a checkpoint of 195 GiB, and nobody intervened.
+
+| Case | MiB/s | Slowest call, s |
+|---|--:|--:|
+| That checkpoint | 4,397 | 15.2 |
+| Its restart, without that server | 6,042 | 3.8 |
+| A checkpoint of 98 GiB during the rebuild | 5,162 | 4.7 |
+
+![Throughput across a failure](images/failover-0.3.0.png)
+
+The plot spreads each call's bytes over its duration, so it can briefly exceed the caps, and does not fall to zero while
+calls wait. The rebuild onto idle survivors runs at 70 MiB/s, which **misses** the target of 90, and at 2 to 3 MiB/s while a job runs.
+A loss during a restart and a rolling restart were last run [on an earlier commit](#earlier-losses).
