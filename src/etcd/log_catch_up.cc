@@ -58,15 +58,19 @@ Status CheckIsRunning(pid_t pid) {
 Status CatchUpLog(const EtcdMember& member, const LogSource& source) {
   const FileDescriptor directory(::open(member.data_directory.c_str(), O_PATH | O_CLOEXEC));
   if (!directory.is_valid()) return MakeSystemError("open " + member.data_directory);
+  const auto remove_sockets = [&] {
+    for (const char* name : {kPeerSocketName, kClientSocketName}) {
+      ::unlinkat(directory.get(), name, 0);
+    }
+  };
+  remove_sockets();  // A killed process leaves them behind.
   // Its threads may be blocked on etcd, which must therefore end first.
   std::unique_ptr<PeerProxy> proxy;
   SF_ASSIGN_OR_RETURN(const pid_t pid, StartIsolatedEtcd(member, directory));
   const ScopeExit stop_etcd([&] {
     ::kill(pid, SIGKILL);
     ::waitpid(pid, nullptr, 0);
-    for (const char* name : {kPeerSocketName, kClientSocketName}) {
-      ::unlinkat(directory.get(), name, 0);
-    }
+    remove_sockets();
   });
   // The directory's own path may exceed the limit for socket addresses.
   const std::string path = fmt::format("/proc/self/fd/{}/{}", directory.get(), kPeerSocketName);

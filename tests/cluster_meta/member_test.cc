@@ -296,6 +296,17 @@ TEST_F(EtcdMemberTest, ASnapshotCatchesUpFromTheOnlyOtherMember) {
   EXPECT_TRUE(IsOk(cluster_.Run({"rm", "-r", "sf:/new"})));
 }
 
+TEST_F(EtcdMemberTest, ASnapshotCatchesUpDespiteTheSocketOfAnInterruptedCatchUp) {
+  CopyDirectory(Etcd(1));
+  cluster_.Kill(Etcd(2));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  cluster_.Kill(Etcd(1));
+  PutSnapshotBack(Etcd(1));
+  std::ofstream(cluster_.GetDataDirectory(Etcd(1)) + "/client-socket:0").close();
+  cluster_.Start(Etcd(1));
+  EXPECT_TRUE(WaitUntil([&] { return IsServing(1); }));
+}
+
 TEST_F(EtcdMemberTest, AMemberThatLagsCatchesUpBesideAHungMember) {
   cluster_.Kill(Etcd(2));
   ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
