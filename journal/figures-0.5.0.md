@@ -1,7 +1,7 @@
 # What the changes of 0.5.0 gained, and the missed targets
 
 The changes were built side by side on a saturated host, so their own entries have counts and ratios only. Two series on an otherwise idle host compared their sum
-with 0.4.0. [Performance](../docs/performance.md#calls-and-names) has the method, and a [third series](#after-two-parities-and-pools). No change was timed by itself on an idle host.
+with 0.4.0. [Performance](../docs/performance.md#calls-and-names) has the method and the [last series](#the-last-series). No change was timed by itself on an idle host.
 
 The first series ran on commit 154f9c5. These are its three alternating runs. In the second pair, the virtual CPUs waited 82 and 120 s for their host, against 5 to 19 s in the others.
 
@@ -73,3 +73,24 @@ Three further series on the idle host gave the other tables of [Performance](../
 | One process under `run` is slower than in 0.3.0 | 1,890 / 2,787 MiB/s with 256 MiB calls, against [3,153 / 4,218](figures-0.3.0.md#against-earlier-commits) in another sandbox. The C API has 3,183 / 5,292, against 3,675 / 5,845. | The library [no longer overlaps its copy](exact-calls.md) with the transfer. No alternating run separates that from other costs. |
 | One storage host writes 2.7 GB/s, not 8 | Its servers use 3.4 CPU s/GB, so 12 cores bound it at 3.5 GB/s. The target needs 1.5. | See [CPU time for each unit](cpu-per-unit.md). |
 | A rebuild beside a checkpoint gets 17% of a disk, not 50% | 51 to 54 MiB in 12 s, while the job keeps 91%. Fifteen of 16 disks leave the job 94% at most, and rebuilding half a disk's rate reads several times that. | Missed. |
+
+## The last series
+
+[Calls and names](../docs/performance.md#calls-and-names) is from commit d88ecbf, in runs in which the virtual CPUs waited 23 to 64 s. No workload failed.
+
+| Figure | 1f11e36, the [third series](#after-two-parities-and-pools) | d88ecbf: its three runs | 0.4.0: its three runs |
+|---|--:|---|---|
+| 4 MiB writes, % of raw | 89 | 90.6, 90.8, 88.9 | 83.1, 86.3, 86.0 |
+| Strided writes | 47 | 52.4, 55.2, 52.8 | 26.5, 26.3, 25.3 |
+| 128 KiB writes of 128 ranks | 57 | 61.2, 62.1, 61.5 | 35.3, 34.6, 34.7 |
+| Creates a second | 602 | 654, 607, 592 | 135, 119, 116 |
+| Small reads a second | 867 | 761, 1,009, 771 | 744, 712, 718 |
+| `rm -r` | 214 | 202, 238, 201 | 210, 196, 196 |
+| Writes on 64 servers, MiB/s | 2,237 | 2,211, 2,705, 2,869 | 1,131, 1,221, 1,217 |
+| On 256 | 1,405 | 2,342, 2,393, 2,434 | 796, 884, 842 |
+| Its slowest open, s | 5.8 | 3.19, 3.17, 3.24 | 10.3, 9.23, 9.68 |
+
+The drop on 256 servers is gone, and the 128 KiB writes are back at the second series' figure. `rm -r` lies within the range of 0.4.0, and small reads barely above it:
+the third series' larger ratios came from slower runs of 0.4.0.
+
+IOR (commit 9a6b7d6) and mdtest (ed3d8d3) are not packaged for the idle host, so they ran on the saturated one. They found no wrong byte.
