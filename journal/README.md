@@ -43,6 +43,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 
 - [Catch-up after a crash or a lost disk](catch-up.md)
 - [Restructuring the repair code](structure-0.5.0.md)
+- [The independent check of 0.5.0](independent-check-0.5.0.md)
 - [Failover: an acting owner without a disk](failover.md)
 - [What made calls wait longer than a lease](failover-latency.md)
 - [The rate of a rebuild onto the survivors](rebuild-rate.md)
