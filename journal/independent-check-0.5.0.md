@@ -122,3 +122,14 @@ While the machine's load average was about 140 on 32 cores, restoring full prote
 - Mappings, `splice`, libaio and io_uring; the order of one client's asynchronous writes; buffers that change during a call; signals.
 - Permissions, ACLs, keys and malformed messages. All clients ran as root.
 - MPI-IO, HDF5, netCDF and Fortran programs. The checkpoints were plain `pwrite` and `pread` calls.
+
+## Sanitizers and Linux 6.1
+
+These ran the repository's own tests. Each covered only a part, for lack of CPU time.
+
+| Run | Commit | Result |
+|---|---|---|
+| ThreadSanitizer: the mount's tests of creates, removals, attributes, listings, permissions and large calls | 450a5963 | 69 passed. |
+| AddressSanitizer and UndefinedBehaviorSanitizer: the first 366 of 3,045 tests, mostly of whole clusters | 6ddf2243, before extended attributes | 364 passed and one was skipped. One found its fixed port taken, probably by Open MPI, and passed alone. |
+| Linux 6.1.197 in QEMU without KVM: removals, attributes, listings, kernel caches, mappings and large calls | 450a5963 | 44 passed and 7 were skipped. |
+| The same: appends, creates and holes, on a saturated host | 9a6b7d66 | 14 passed and one was skipped. Five failed and two exceeded 240 s. In the three failures that we read, the cluster had not started in time. These seven were not repeated. |
