@@ -20,7 +20,8 @@ extern "C" [[gnu::used]] inline const char* __tsan_default_suppressions() {
          "called_from_lib:liblz4.so\n"  // It fills the block cache of RocksDB.
          // These threads have their own descriptor tables, and ThreadSanitizer assumes one table.
          "race:IsolateDescriptors\n"
-         "race:CacheHiddenDirectory\n"
+         "race:KeepOnlyDescriptors\n"
+         "race:HiddenMount::Run\n"
          "race:WalkPath\n"
          "race:KernelInode::RunOnFile\n"
          "race:BackingConnection::RunRegistrations\n";

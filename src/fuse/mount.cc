@@ -8,7 +8,6 @@
 #include <functional>
 
 #include "fuse/connection/handshake.h"
-#include "fuse/connection/hidden_directory.h"
 #include "fuse/connection/request_rejecter.h"
 #include "fuse/jobs/dead_mount_report.h"
 #include "fuse/operations/operation_table.h"
@@ -54,8 +53,7 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
         loop.Post([callback] { (*callback)(); });
       },
       mount->async_io_ ? &mount->async_io_->dispatch_barrier : nullptr);
-  // After a failure, the first use looks it up.
-  CacheHiddenDirectory(mount->connection_);
+  mount->hidden_mount_->WaitUntilStarted();
   mount->rings_.ProbeKernel(mount->connection_);
   mount->RunHousekeeping();
   return mount;
@@ -129,8 +127,12 @@ Status Mount::MountSession() {
   SF_ASSIGN_OR_RETURN(const KernelProperties kernel, AnswerInitRequest(session_.get(), features));
   buffers_ = std::make_unique<RequestBufferPool>(kernel.max_transfer_size);
   SF_ASSIGN_OR_RETURN(const dev_t device, ReadDeviceNumber(options_.mount_point));
-  connection_ = {fuse_session_fd(session_.get()), device, mount_point / GetHiddenDirectoryName(),
-                 kernel.flush_takes_lock};
+  hidden_mount_.emplace(mount_point, device);
+  connection_ = {.descriptor = fuse_session_fd(session_.get()),
+                 .device = device,
+                 .mount_point = mount_point,
+                 .hidden_directory = hidden_mount_->path(),
+                 .flush_takes_lock = kernel.flush_takes_lock};
   abort_process_.emplace(
       connection_.device,
       DeadMountService{connection_.descriptor, buffers_->buffer_size(),

@@ -9,6 +9,7 @@
 #include "fuse/async_io/async_io.h"
 #include "fuse/connection/abort_process.h"
 #include "fuse/connection/backing_connection.h"
+#include "fuse/connection/hidden_mount.h"
 #include "fuse/connection/request_reader.h"
 #include "fuse/data/leased_block_table.h"
 #include "fuse/data/staged_write_table.h"
@@ -44,6 +45,7 @@ class Mount {
   // of a directory.
   Shard& GetNamespaceShard() { return *shards_.back(); }
   const KernelConnection& connection() const { return connection_; }
+  bool is_starting() const { return hidden_mount_->is_starting(); }
   fuse_session* session() { return session_.get(); }
   // Null unless the kernel runs libaio and io_uring calls concurrently.
   AsyncIo* async_io() { return async_io_.get(); }
@@ -93,6 +95,7 @@ class Mount {
   KernelConnection connection_;
   MappingRegistry mapping_registry_{connection_};
   std::jthread rejecter_;
+  std::optional<HiddenMount> hidden_mount_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<std::size_t> rotation_index_ = 0;
   std::unique_ptr<RequestReader> reader_;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/mount.h>
-#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -40,13 +39,6 @@ FileDescriptor OpenAbortFile(dev_t device) {
         FileDescriptor(static_cast<int>(::syscall(SYS_fsmount, context.get(), FSMOUNT_CLOEXEC, 0)));
   }
   return FileDescriptor(::openat(directory.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
-}
-
-// Closing a device fails only the requests that were read from it, unless it is the last one.
-FileDescriptor CloneDevice(int fuse_descriptor) {
-  FileDescriptor clone(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
-  if (::ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &fuse_descriptor) != 0) return {};
-  return clone;
 }
 
 // Returns like fork. The child keeps only the given descriptors, which may be -1.

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "base/scope_exit.h"
+#include "mount_protocol/private_descriptors.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -46,14 +47,6 @@ Result<FileDescriptor> CreateDetachedMount(int device) {
   return root;
 }
 
-// Gives the calling thread a descriptor table with only these two, which are above 0.
-void KeepOnlyDescriptors(int first, int second) {
-  const auto [low, high] = std::minmax(first, second);
-  if (::syscall(SYS_close_range, high + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
-  ::syscall(SYS_close_range, low + 1, high - 1, 0);
-  ::syscall(SYS_close_range, 0, low - 1, 0);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<BackingConnection>> BackingConnection::Create(Session session) {
@@ -68,7 +61,12 @@ Result<std::unique_ptr<BackingConnection>> BackingConnection::Create(Session ses
   // This path also works for a thread with its own descriptor table.
   const std::string root_path = fmt::format("/proc/self/fd/{}", backing->root_.get());
   SF_ASSIGN_OR_RETURN(const dev_t device_number, ReadDeviceNumber(root_path));
-  backing->connection_ = {device, device_number, root_path};
+  backing->cloned_device_ = CloneDevice(device);
+  if (!backing->cloned_device_.is_valid()) return MakeSystemError("clone /dev/fuse");
+  backing->connection_ = {.descriptor = device,
+                          .cloned_descriptor = backing->cloned_device_.get(),
+                          .device = device_number,
+                          .hidden_directory = root_path};
   return backing;
 }
 
@@ -87,6 +85,7 @@ Status BackingConnection::Start(int front_descriptor, RequestBufferPool& buffers
 void BackingConnection::Disconnect() {
   abort_process_.reset();
   session_.reset();
+  cloned_device_ = FileDescriptor();
   {
     const std::scoped_lock lock(mutex_);
     registration_thread_.request_stop();
@@ -123,7 +122,7 @@ Result<BackingId> BackingConnection::RegisterFile(FileId file) {
 void BackingConnection::RunRegistrations(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "sf-fuse-backing");
   // If this process is killed, a lookup ends only when the device of this connection is closed.
-  KeepOnlyDescriptors(root_.get(), front_descriptor_);
+  KeepOnlyDescriptors({root_.get(), front_descriptor_});
   std::unique_lock lock(mutex_);
   while (registration_added_.wait(lock, stop, [this] { return !registrations_.empty(); })) {
     std::deque<Registration> batch = std::exchange(registrations_, {});

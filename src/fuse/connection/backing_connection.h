@@ -42,6 +42,7 @@ class BackingConnection {
   void RunRegistrations(const std::stop_token& stop);
 
   Session session_;
+  FileDescriptor cloned_device_;
   FileDescriptor root_;
   KernelConnection connection_;
   int front_descriptor_ = -1;

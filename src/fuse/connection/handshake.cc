@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -107,6 +108,12 @@ Result<dev_t> ReadDeviceNumber(const std::string& path) {
     return MakeSystemError(fmt::format("statx of {}", path));
   }
   return makedev(root.stx_dev_major, root.stx_dev_minor);
+}
+
+FileDescriptor CloneDevice(int fuse_descriptor) {
+  FileDescriptor clone(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (::ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &fuse_descriptor) != 0) return {};
+  return clone;
 }
 
 bool IsAborted(int fuse_descriptor) {

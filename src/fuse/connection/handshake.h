@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace stripeflow::mount {
@@ -37,5 +38,7 @@ Result<dev_t> ReadDeviceNumber(const std::string& path);
 
 // Whether the kernel has ended the connection, after an unmount or `umount -f`.
 bool IsAborted(int fuse_descriptor);
+// Closing a device fails only the requests that were read from it, unless it is the last one.
+FileDescriptor CloneDevice(int fuse_descriptor);
 
 }  // namespace stripeflow::mount

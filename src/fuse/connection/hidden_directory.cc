@@ -6,9 +6,14 @@
 
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/path_operations.h"
 
 namespace stripeflow::mount {
 namespace {
+
+// A setxattr of the root directory sends its getattr request while it holds the lock.
+constexpr Duration kStartTimeout = 2s;
+constexpr Duration kStartPollInterval = 10ms;
 
 fuse_entry_param MakeDirectoryEntry() {
   const FileInfo info{.id = kHiddenDirectoryId,
@@ -45,6 +50,21 @@ const std::string& GetHiddenDirectoryName() {
 
 bool IsMountThread(pid_t thread_id) {
   return thread_id != 0 && ::tgkill(::getpid(), thread_id, 0) == 0;
+}
+
+Task<Status> GetRootAttributesAtStart(Shard& shard, Request& request) {
+  if (!IsMountThread(request.caller().pid)) {
+    const TimePoint deadline = shard.loop().Now() + kStartTimeout;
+    while (shard.mount().is_starting() && shard.loop().Now() < deadline)
+      co_await SleepFor(shard.loop(), kStartPollInterval);
+    co_return co_await GetPathAttributes(shard, request, kRootDirectoryId, /*is_for_seek=*/false);
+  }
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await shard.link().LookUpFile(kRootDirectoryId));
+  shard.mount().directories().PrepareReply(info, shard.loop().Now());
+  const fuse_entry_param entry = MakeEntry(info, 0);
+  // Without a timeout, so that the other threads still have to ask.
+  request.Reply(fuse_reply_attr, &entry.attr, 0.0);
+  co_return Status();
 }
 
 Task<Status> LookUpHiddenDirectory(Shard& /*shard*/, Request& request) {

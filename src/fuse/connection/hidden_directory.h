@@ -16,6 +16,10 @@ inline constexpr FileId kHiddenDirectoryId = std::numeric_limits<FileId>::max() 
 const std::string& GetHiddenDirectoryName();
 bool IsMountThread(pid_t thread_id);
 
+// Serves a getattr request of any thread while HiddenMount::is_starting. Each path walk sends one
+// before it locks the root directory, so this lets the lookup of the hidden directory go first.
+Task<Status> GetRootAttributesAtStart(Shard& shard, Request& request);
+
 // Each serves a request of a thread of the mount.
 Task<Status> LookUpHiddenDirectory(Shard& shard, Request& request);
 Task<Status> LookUpHiddenFile(Shard& shard, Request& request, FileId id);

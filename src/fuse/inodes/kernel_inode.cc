@@ -26,7 +26,8 @@ namespace stripeflow::mount {
 namespace {
 
 constexpr int kMaxQueryCount = 100;
-// A path walk may wait for the lock of the root directory, whose holder may wait for the caller.
+// Without a HiddenMount, a path walk may wait for the lock of the root directory, whose holder may
+// wait for the caller.
 constexpr std::chrono::seconds kRefreshTimeout(30);
 
 // Sends `body`, followed by `size` bytes at `data`, which may be null. Returns errno or 0.
@@ -40,6 +41,12 @@ int SendNotification(int descriptor, fuse_notify_code code, Body body, std::uint
       {{&header, sizeof(header)}, {&body, sizeof(body)}, {const_cast<void*>(data), size}}};
   // Not writev, in which a sanitizer would report the null pointer.
   return ::syscall(SYS_writev, descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
+}
+
+bool StoreBytes(int fuse_descriptor, FileId file, std::uint64_t offset, ByteView data) {
+  const fuse_notify_store_out store{
+      .nodeid = file, .offset = offset, .size = static_cast<std::uint32_t>(data.size())};
+  return SendNotification(fuse_descriptor, FUSE_NOTIFY_STORE, store, store.size, data.data()) == 0;
 }
 
 std::optional<struct statx> QueryAttributes(int descriptor, int flags) {
@@ -111,13 +118,6 @@ std::future<bool> StartThread(std::packaged_task<bool()> task) {
 
 }  // namespace
 
-bool CacheHiddenDirectory(const KernelConnection& connection) {
-  return StartThread(std::packaged_task<bool()>([&path = connection.hidden_directory] {
-           return IsolateDescriptors() && FileDescriptor(::open(path.c_str(), O_PATH)).is_valid();
-         }))
-      .get();
-}
-
 bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1, 0); }
 
 bool KernelInode::RaiseInflatedSize(std::uint64_t size) const {
@@ -139,34 +139,28 @@ bool KernelInode::RaiseSize(std::uint64_t size) const {
 
 bool KernelInode::StoreChanges(const std::vector<WriteExtent>& changes,
                                WriteExtent old_bytes) const {
-  // Not RunOnFile, whose thread cannot send notifications: a store is lost if it falls between the
-  // comparison of its byte and the notification.
-  const FileDescriptor file =
-      OpenVerifiedFile(fmt::format("{}/{}", connection_.hidden_directory, file_),
-                       O_RDONLY | kCachedOpenFlag, {connection_.device, file_});
-  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
-  for (const auto& [offset, data] : changes) {
-    const auto cached = ReadCachedBytes(file.get(), {offset, data.size()});
-    if (!cached.ok()) return false;
-    if (!*cached) continue;
-    const ByteVector& bytes = **cached;
-    const auto is_unchanged = [&, start = offset - old_bytes.offset](std::size_t index) {
-      return index >= bytes.size() || bytes[index] == old_bytes.data[start + index];
-    };
-    for (std::size_t start = 0, end = 0; start < data.size(); start = ++end) {
-      while (end < data.size() && is_unchanged(end)) ++end;
-      if (end != start && !StoreBytes(offset + start, data.subspan(start, end - start)))
-        return false;
+  // One thread compares and notifies: a program's store is lost if it falls between the two.
+  const auto store_changes = [&, device = connection_.cloned_descriptor](int descriptor) {
+    ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    for (const auto& [offset, data] : changes) {
+      const auto cached = ReadCachedBytes(descriptor, {offset, data.size()});
+      if (!cached.ok()) return false;
+      if (!*cached) continue;
+      const ByteVector& bytes = **cached;
+      const auto is_unchanged = [&, start = offset - old_bytes.offset](std::size_t index) {
+        return index >= bytes.size() || bytes[index] == old_bytes.data[start + index];
+      };
+      for (std::size_t start = 0, end = 0; start < data.size(); start = ++end) {
+        while (end < data.size() && is_unchanged(end)) ++end;
+        if (end != start &&
+            !StoreBytes(device, file_, offset + start, data.subspan(start, end - start)))
+          return false;
+      }
     }
-  }
-  return true;
-}
-
-bool KernelInode::StoreBytes(std::uint64_t offset, ByteView data) const {
-  const fuse_notify_store_out store{
-      .nodeid = file_, .offset = offset, .size = static_cast<std::uint32_t>(data.size())};
-  return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size,
-                          data.data()) == 0;
+    return true;
+  };
+  return RunOnFile(store_changes, /*has_timeout=*/false, O_RDONLY | kCachedOpenFlag,
+                   connection_.cloned_descriptor);
 }
 
 bool KernelInode::Refresh(std::optional<std::uint64_t> sufficient_size) const {
@@ -230,14 +224,15 @@ bool KernelInode::Invalidate(std::int64_t offset, std::int64_t size) const {
 }
 
 bool KernelInode::RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout,
-                            int open_flags) const {
+                            int open_flags, int kept_descriptor) const {
   std::future<bool> result = StartThread(std::packaged_task<bool()>(
       [path = fmt::format("{}/{}", connection_.hidden_directory, file_),
        identity = FileIdentity{connection_.device, file_}, thread_id = opener_thread_id_,
-       action = std::move(action), open_flags] {
+       action = std::move(action), open_flags, kept_descriptor] {
         // If this process is killed, a thread that waits for the mount ends only when the FUSE
-        // device is closed. So that thread must not hold it open.
-        if (!IsolateDescriptors()) return false;
+        // device that has read its request is closed. So that thread must not hold it open.
+        if (!(kept_descriptor < 0 ? IsolateDescriptors() : KeepOnlyDescriptors({kept_descriptor})))
+          return false;
         FileDescriptor file = OpenVerifiedFile(path, open_flags | O_NOFOLLOW, identity);
         if (!file.is_valid() && open_flags == O_PATH) file = ReopenThreadFile(thread_id, identity);
         return file.is_valid() && action(file.get());

@@ -23,8 +23,10 @@ class BackingConnection;
 // The kernel's side of a mount.
 struct KernelConnection {
   int descriptor = -1;            // Of /dev/fuse.
+  int cloned_descriptor = -1;     // Only of a BackingConnection. No request is read from it.
   dev_t device = 0;               // The st_dev of the mount's files.
-  std::string hidden_directory;   // The absolute path: see fuse/connection/hidden_directory.h.
+  std::string mount_point;        // The original one, which is absolute.
+  std::string hidden_directory;   // See HiddenMount::path.
   bool flush_takes_lock = false;  // See KernelProperties.
   BackingConnection* backing = nullptr;
 };
@@ -35,10 +37,6 @@ struct KernelAccess {
   Executor& executor;
   const KernelConnection& connection;
 };
-
-// Makes the kernel cache the name of the hidden directory. That lookup needs the lock of the root
-// directory, which a create holds while it may wait for one of the functions below.
-bool CacheHiddenDirectory(const KernelConnection& connection);
 
 using PageMap = std::map<std::uint64_t, ByteVector>;
 
@@ -70,8 +68,8 @@ class KernelInode {
   // program has stored those. It can raise the size to the end of a change.
   bool StoreChanges(const std::vector<WriteExtent>& changes, WriteExtent old_bytes) const;
 
-  // The next five make system calls on the file, through the hidden directory. If the mount
-  // point no longer leads to this mount, they need a descriptor of `opener_thread_id`.
+  // The next five make system calls on the file, through the hidden directory. After a lazy
+  // unmount, they need a descriptor of `opener_thread_id`.
 
   // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
   // already.
@@ -89,11 +87,11 @@ class KernelInode {
   std::optional<PageMap> ReadCachedPages(Extent extent) const;
 
  private:
-  bool StoreBytes(std::uint64_t offset, ByteView data) const;
   bool Invalidate(std::int64_t offset, std::int64_t size) const;
-  // Runs `action` on a new thread, with a descriptor of the file that has `open_flags`.
+  // Runs `action` on a new thread, with a descriptor of the file that has `open_flags`. The thread
+  // has no other descriptor of the process, except `kept_descriptor`.
   bool RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout,
-                 int open_flags = O_PATH) const;
+                 int open_flags = O_PATH, int kept_descriptor = -1) const;
 
   const KernelConnection& connection_;
   FileId file_;

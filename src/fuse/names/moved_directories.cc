@@ -103,8 +103,7 @@ Task<Status> MoveKernelName(Shard& shard, FileInfo directory) {
   SF_CO_ASSIGN_OR_RETURN(const std::deque<std::string> names,
                          co_await ListPathNames(shard, directory));
   const KernelConnection& connection = shard.mount().connection();
-  const std::string mount_point = std::filesystem::path(connection.hidden_directory).parent_path();
-  const auto walk = [mount_point, device = connection.device, names] {
+  const auto walk = [mount_point = connection.mount_point, device = connection.device, names] {
     return WalkPath(mount_point, device, names);
   };
   const TimePoint deadline = shard.loop().Now() + kUpdateTimeout;

@@ -58,9 +58,7 @@ bool IsPathInDirectory(const std::filesystem::path& path, const std::string& dir
 
 std::string FindDirectoryName(Shard& shard, FileId directory) {
   if (directory == kRootDirectoryId) {
-    return std::filesystem::path(shard.mount().connection().hidden_directory)
-        .parent_path()
-        .filename();
+    return std::filesystem::path(shard.mount().connection().mount_point).filename();
   }
   return shard.mount().kernel_directories().FindPath(directory).value_or(PathReference()).path;
 }

@@ -84,7 +84,9 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
     }
   };
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    if (id != kHiddenDirectoryId && !IsFromMountThread(raw)) {
+    if (id == kRootDirectoryId && GetMount(raw).is_starting()) {
+      SubmitToNamespaceShard(raw, MakeMetadataCall("stat", id), GetRootAttributesAtStart);
+    } else if (id != kHiddenDirectoryId && !IsFromMountThread(raw)) {
       // The kernel names the descriptor for SEEK_END, but not for fstat.
       const IoCall call =
           file != nullptr ? IoCall{"lseek", id, file->fh} : MakeMetadataCall("stat", id);
