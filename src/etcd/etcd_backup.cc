@@ -1,19 +1,14 @@
 #include "etcd/etcd_backup.h"
 
-#include <fmt/chrono.h>
-#include <sys/stat.h>
-
 #include <filesystem>
-#include <regex>
-#include <set>
 #include <thread>
 
 #include "base/durable_directory.h"
-#include "base/text_file.h"
 #include "etcd/certificates.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcdctl.h"
 #include "etcd/rollback_record.h"
+#include "etcd/snapshot_directory.h"
 #include "net/epoll_loop.h"
 
 namespace stripeflow {
@@ -21,7 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kNamePrefix = "stripeflow-etcd-";
 // The attempts outlast an election.
 constexpr Duration kBarrierTimeout = 8s;
 constexpr Duration kAttemptTimeout = 4s;
@@ -72,55 +66,10 @@ Status CheckFreeSpace(const EtcdMember& member, const std::string& output_direct
 // etcdctl writes PATH.part, flushes it and renames it.
 Status SaveSnapshot(const EtcdMember& member, const std::string& path) {
   const CertificatePaths paths(member.certificate_directory);
-  SF_RETURN_IF_ERROR(RunEtcdctl({"--endpoints=" + member.client_addresses[member.index],
-                                 "--cert=" + paths.certificate, "--key=" + paths.private_key,
-                                 "--cacert=" + paths.authority, "snapshot", "save", path})
-                         .status()
-                         .WithContext("etcdctl could not save " + path));
-  fmt::print("Snapshot saved at {}\n", path);
-  return SyncParentDirectory(path);
-}
-
-// Latest first. It includes those that were never completed.
-using SnapshotPaths = std::set<fs::path, std::greater<>>;
-
-Result<SnapshotPaths> ListSnapshots(const std::string& output_directory) {
-  std::error_code error;
-  SnapshotPaths paths;
-  const std::regex name_pattern(std::string(kNamePrefix) + R"(\d{8}T\d{6}Z\.db(\.part)?)");
-  for (const fs::directory_entry& entry : fs::directory_iterator(output_directory, error)) {
-    if (std::regex_match(entry.path().filename().string(), name_pattern))
-      paths.insert(entry.path());
-  }
-  if (error) return MakeSystemError("cannot list " + output_directory, error.value());
-  return paths;
-}
-
-// The time in the name exceeds those of all present names, so that the names sort in the order of
-// their creation even if the clock has stepped back.
-Result<std::string> ChooseSnapshotPath(const std::string& output_directory) {
-  SF_ASSIGN_OR_RETURN(const SnapshotPaths paths, ListSnapshots(output_directory));
-  std::time_t time = std::time(nullptr);
-  for (const fs::path& path : paths) {
-    std::tm fields{};
-    if (::strptime(path.filename().c_str() + kNamePrefix.size(), "%Y%m%dT%H%M%S", &fields))
-      time = std::max(time, ::timegm(&fields) + 1);
-  }
-  return fmt::format("{}/{}{:%Y%m%dT%H%M%SZ}.db", output_directory, kNamePrefix, fmt::gmtime(time));
-}
-
-// Removes the snapshots before the last `keep_count`, and those that were never completed.
-Status RemoveOldSnapshots(const std::string& output_directory, std::size_t keep_count) {
-  SF_ASSIGN_OR_RETURN(const SnapshotPaths paths, ListSnapshots(output_directory));
-  std::error_code error;
-  for (const fs::path& path : paths) {
-    if (path.extension() == ".db" && keep_count > 0) {
-      --keep_count;
-    } else if (!fs::remove(path, error) && error) {
-      break;
-    }
-  }
-  return error ? MakeSystemError("cannot clean " + output_directory, error.value()) : Status();
+  return RunEtcdctl({"--endpoints=" + member.client_addresses[member.index],
+                     "--cert=" + paths.certificate, "--key=" + paths.private_key,
+                     "--cacert=" + paths.authority, "snapshot", "save", path})
+      .status();
 }
 
 }  // namespace
@@ -129,9 +78,10 @@ Status BackUpEtcdMember(const EtcdMember& member, const std::string& output_dire
                         std::size_t keep_count, const KeyRange& server_keys) {
   SF_RETURN_IF_ERROR(EnsureDirectory(output_directory, 0700));
   SF_RETURN_IF_ERROR(CheckFreeSpace(member, output_directory));
-  SF_ASSIGN_OR_RETURN(const std::string path, ChooseSnapshotPath(output_directory));
   SF_RETURN_IF_ERROR(CheckMemberIsCurrent(member, server_keys));
-  SF_RETURN_IF_ERROR(SaveSnapshot(member, path));
+  SF_ASSIGN_OR_RETURN(const std::string path,
+                      AddSnapshot(output_directory, std::bind_front(SaveSnapshot, member)));
+  fmt::print("Snapshot saved at {}\n", path);
   return RemoveOldSnapshots(output_directory, keep_count);
 }
 

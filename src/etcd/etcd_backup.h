@@ -8,7 +8,7 @@
 namespace stripeflow {
 
 // Saves a snapshot of the running `member` in `output_directory` under a name with the UTC time.
-// Only then does it remove the snapshots before the last `keep_count`.
+// Only once that is verified does it remove the snapshots before the last `keep_count`.
 // It fails unless the member has every change that was committed before the call, and a key in
 // `server_keys`.
 // ENOSPC if the snapshot would leave too little room for the database to double.
