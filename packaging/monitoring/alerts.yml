@@ -18,23 +18,22 @@ groups:
           action: Run "stripeflow cluster status".
       - alert: StripeflowProtectionReduced
         expr: >-
-          max(stripeflow_servers - stripeflow_servers_live) > 0
-          or max(stripeflow_servers_degraded) > 0
+          max(stripeflow_servers_unprotected) > 0
           or count(stripeflow_healthy{server!=""} == 0) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A storage server is absent or being rebuilt
-          action: See "Failed disk or host" in operations.md.
+          summary: Data lacks its full redundancy, as while a storage server is absent or being rebuilt
+          action: Run "stripeflow cluster status", and see "Failed disk or host" in operations.md.
       - alert: StripeflowRebuildStalled
         expr: >-
-          stripeflow_rebuild_remaining_files > 0
+          (stripeflow_rebuild_remaining_files > 0 or stripeflow_rebuild_remaining_bytes > 0)
           and changes(stripeflow_rebuild_remaining_files[10m]) == 0
           and increase(stripeflow_rebuilt_bytes_total[10m]) == 0
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: The rebuild on server {{ $labels.server }} makes no progress
+          summary: The rebuild of server {{ $labels.server }} makes no progress
           action: Run "stripeflow doctor".
       - alert: StripeflowDataLost
         expr: stripeflow_unrecoverable_fragments > 0
@@ -62,11 +61,11 @@ groups:
           summary: Less than 10% of server {{ $labels.server }} is available
           action: See "Full disk" in operations.md.
       - alert: StripeflowEtcdNearlyFull
-        expr: max(stripeflow_etcd_used_bytes / stripeflow_etcd_quota_bytes) > 0.7
+        expr: max(stripeflow_etcd_used_bytes / stripeflow_etcd_quota_bytes) > 0.4
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: etcd has used over 70% of its quota
+          summary: etcd has used over 40% of its quota, and creates fail at 50%
           action: See "Full etcd" in operations.md.
       - alert: StripeflowEtcdSlow
         expr: >-

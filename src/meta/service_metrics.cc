@@ -1,6 +1,9 @@
 #include "meta/service_metrics.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "protocol/domain_exposure.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -48,16 +51,29 @@ void AddSpaceMetrics(MetricList& list, const MetadataSpace& space) {
 }
 
 void AddViewMetrics(MetricList& list, const ClusterView& view) {
-  const auto count_servers = [&](bool ServerInfo::*condition) {
-    return std::ranges::count(view.servers, true, condition);
+  // A removed server stays in the view for as long as files name its shard.
+  const auto count_servers = [&](auto condition) {
+    return std::ranges::count_if(view.servers, [&](const ServerInfo& server) {
+      return !server.shard.is_retired && std::invoke(condition, server);
+    });
   };
-  list.AddValue("servers", "Registered storage servers", view.servers.size());
-  list.AddValue("servers_live", "Servers that send heartbeats",
-                count_servers(&ServerInfo::is_live));
+  list.AddValue("servers", "Registered storage servers",
+                count_servers([](const ServerInfo&) { return true; }));
+  list.AddValue("servers_live", "Servers that send heartbeats and serve their own disks",
+                count_servers(&ServerInfo::HasLiveDisk));
   list.AddValue("servers_degraded", "Servers whose rebuild is unfinished",
                 count_servers(&ServerInfo::is_degraded));
   list.AddValue("servers_draining", "Servers that get no new files",
                 count_servers(&ServerInfo::is_draining));
+  const auto is_unprotected = [&](const ServerInfo& server) {
+    const bool is_lost = server.IsActing()
+                             ? server.HasAbsentDisk()
+                             : !server.is_live || server.is_degraded || server.needs_repair;
+    return is_lost || (view.settings.redundancy != Redundancy::kNone &&
+                       !FindDomainExposure(view, server).empty());
+  };
+  list.AddValue("servers_unprotected", "Servers whose data lacks its full redundancy",
+                std::ranges::count_if(view.servers, is_unprotected));
 }
 
 }  // namespace stripeflow::meta

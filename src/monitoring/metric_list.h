@@ -22,6 +22,11 @@ class MetricList {
   const std::string& state() const { return state_; }
   bool is_healthy() const { return state_ == "healthy"; }
 
+  // Replaces the labels of the constructor, for the samples that follow.
+  void SetFixedLabels(std::vector<Label> labels) {
+    labels_ = std::move(labels);
+    fixed_label_count_ = labels_.size();
+  }
   void SetLabel(std::string name, std::string_view value);
   void AddLabel(std::string name, std::string_view value) {
     labels_.push_back({std::move(name), std::string(value)});

@@ -55,12 +55,14 @@ void AddDiskMetrics(MetricList& list, const SpaceStatus& space, const DiskStatus
   list.AddValue("checksum_errors_total", "Damaged records found", disk.checksum_error_count);
 }
 
-void AddRedundancyMetrics(MetricList& list, const HandoffStatus& handoff,
-                          const RedundancyStatistics& statistics) {
+void AddHandoffMetrics(MetricList& list, const HandoffStatus& handoff) {
   list.AddValue("handed_off_bytes_total", "Data of this home that went to delegates",
                 handoff.handed_off_bytes);
   list.AddValue("delegated_bytes_total", "Data accepted for other homes", handoff.delegated_bytes);
   list.AddValue("returned_bytes_total", "Data pulled back from delegates", handoff.returned_bytes);
+}
+
+void AddRedundancyMetrics(MetricList& list, const RedundancyStatistics& statistics) {
   list.AddValue("rebuilt_bytes_total", "Missing data repaired", statistics.rebuilt_bytes);
   list.AddValue("rebuild_remaining_bytes", "Missing data not yet repaired",
                 statistics.remaining_bytes);
@@ -83,7 +85,12 @@ MetricList ListMetrics(const ServerMetrics& metrics) {
   AddFlowMetrics(list, "write", status.writes, metrics.write_latencies);
   AddFlowMetrics(list, "read", status.reads, metrics.read_latencies);
   AddDiskMetrics(list, status.space, status.disk);
-  AddRedundancyMetrics(list, status.handoff, metrics.redundancy);
+  AddHandoffMetrics(list, status.handoff);
+  AddRedundancyMetrics(list, metrics.redundancy);
+  for (const auto& [shard, statistics] : metrics.acting_owners) {
+    list.SetFixedLabels({{"server", std::to_string(shard)}});
+    AddRedundancyMetrics(list, statistics);
+  }
   return list;
 }
 

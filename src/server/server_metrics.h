@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "monitoring/metric_list.h"
 #include "protocol/status_messages.h"
 #include "redundancy/redundancy_manager.h"
@@ -12,6 +14,8 @@ struct ServerMetrics {
   LatencyBuckets write_latencies;
   LatencyBuckets read_latencies;
   RedundancyStatistics redundancy;
+  // Of the acting owners in this process, by shard. They have no endpoint of their own.
+  std::map<ServerId, RedundancyStatistics> acting_owners;
 };
 
 MetricList ListMetrics(const ServerMetrics& metrics);

@@ -87,6 +87,7 @@ class StorageServer::Implementation {
   }
 
   std::uint32_t delayed_return_count() const { return delayed_return_count_; }
+  const ActingOwners& acting_owners() const { return acting_owners_; }
 
   ServerMetrics GetMetrics() const {
     const StoreStatistics statistics = store_.GetStatistics();
@@ -384,8 +385,12 @@ std::uint32_t StorageServer::GetDelayedReturnCount() const {
   return implementation_->delayed_return_count();
 }
 
-ServerStatus StorageServer::GetStatus() const { return GetMetrics().status; }
+ServerStatus StorageServer::GetStatus() const { return implementation_->GetMetrics().status; }
 
-ServerMetrics StorageServer::GetMetrics() const { return implementation_->GetMetrics(); }
+ServerMetrics StorageServer::GetMetrics() const {
+  ServerMetrics metrics = implementation_->GetMetrics();
+  implementation_->acting_owners().CollectMetrics(metrics);
+  return metrics;
+}
 
 }  // namespace stripeflow

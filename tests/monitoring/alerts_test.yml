@@ -7,9 +7,7 @@ tests:
       - {series: 'up{job="stripeflow"}', values: 1x30}
       - {series: stripeflow_healthy, values: 1x30}
       - {series: 'stripeflow_healthy{server="0"}', values: 1x30}
-      - {series: stripeflow_servers, values: 4x30}
-      - {series: stripeflow_servers_live, values: 4x30}
-      - {series: stripeflow_servers_degraded, values: 0x30}
+      - {series: stripeflow_servers_unprotected, values: 0x30}
       - {series: 'stripeflow_rebuild_remaining_files{server="0"}', values: 1x30}
       - {series: 'stripeflow_rebuilt_bytes_total{server="0"}', values: 0+100x30}
       - {series: 'stripeflow_unrecoverable_fragments{server="0"}', values: 0x30}
@@ -17,7 +15,7 @@ tests:
       - {series: 'stripeflow_slow{server="0"}', values: 0x27 1x2}
       - {series: 'stripeflow_space_available_bytes{server="0"}', values: 11x30}
       - {series: 'stripeflow_space_capacity_bytes{server="0"}', values: 100x30}
-      - {series: stripeflow_etcd_used_bytes, values: 69x30}
+      - {series: stripeflow_etcd_used_bytes, values: 39x30}
       - {series: stripeflow_etcd_quota_bytes, values: 100x30}
       - {series: 'stripeflow_etcd_latency_seconds_bucket{le="0.25"}', values: 0+100x30}
       - {series: 'stripeflow_etcd_latency_seconds_bucket{le="+Inf"}', values: 0+100x30}
@@ -29,8 +27,7 @@ tests:
       - {series: 'up{job="stripeflow"}', values: 0x30}
       - {series: stripeflow_healthy, values: 0x30}
       - {series: 'stripeflow_healthy{server="0"}', values: 1x30}
-      - {series: stripeflow_servers, values: 4x30}
-      - {series: stripeflow_servers_live, values: 3x30}
+      - {series: stripeflow_servers_unprotected, values: 1x30}
       - {series: 'stripeflow_rebuild_remaining_files{server="0"}', values: 1x30}
       - {series: 'stripeflow_rebuilt_bytes_total{server="0"}', values: 100x30}
       - {series: 'stripeflow_unrecoverable_fragments{server="0"}', values: 1x30}
@@ -38,7 +35,7 @@ tests:
       - {series: 'stripeflow_slow{server="0"}', values: 1x30}
       - {series: 'stripeflow_space_available_bytes{server="0"}', values: 9x30}
       - {series: 'stripeflow_space_capacity_bytes{server="0"}', values: 100x30}
-      - {series: stripeflow_etcd_used_bytes, values: 71x30}
+      - {series: stripeflow_etcd_used_bytes, values: 41x30}
       - {series: stripeflow_etcd_quota_bytes, values: 100x30}
       - {series: 'stripeflow_etcd_latency_seconds_bucket{le="0.25"}', values: 0x30}
       - {series: 'stripeflow_etcd_latency_seconds_bucket{le="1"}', values: 0+100x30}

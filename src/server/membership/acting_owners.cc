@@ -74,6 +74,12 @@ Task<> ActingOwners::Stop() {
   }
 }
 
+void ActingOwners::CollectMetrics(ServerMetrics& metrics) const {
+  for (const auto& [shard, owner] : owners_) {
+    if (owner) metrics.acting_owners.emplace(shard, owner->server.GetMetrics().redundancy);
+  }
+}
+
 bool ActingOwners::IsChosen(ServerId shard) const {
   return !is_stopped_ && ChooseActingOwner(view_, shard) == options_.server_id;
 }

@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "net/service.h"
 #include "protocol/meta_membership_messages.h"
+#include "server/server_metrics.h"
 #include "server/server_options.h"
 
 namespace stripeflow {
@@ -22,6 +23,7 @@ class ActingOwners {
   void UpdateView(const ClusterView& view, Service& service);
   // Has every acting owner release its shard, and starts no other.
   Task<> Stop();
+  void CollectMetrics(ServerMetrics& metrics) const;
 
  private:
   struct Owner;
