@@ -97,6 +97,8 @@ class STRIPEFLOW_EXPORT File {
                         CompletionHandler on_done = nullptr) const;
 
  private:
+  friend class internal::OpenFileState;
+
   std::shared_ptr<internal::OpenFileState> state_;
 };
 

@@ -59,6 +59,9 @@ class ClientState {
 
 class OpenFileState {
  public:
+  // Whether any byte of `range` is in a hole. The range must lie below the size of `file`.
+  static Result<bool> HasHole(const File& file, Extent range);
+
   std::shared_ptr<ClientState> client;
   EngineFilePtr file;
   std::shared_ptr<FileFollower> follower;

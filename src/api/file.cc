@@ -65,7 +65,25 @@ Result<std::uint64_t> StartAndWait(Start start) {
   return start().Wait();
 }
 
+// Returns `range.end()` if the range has no hole.
+Task<Result<std::uint64_t>> FindHole(IoThread& thread, EngineFilePtr file, Extent range,
+                                     TimePoint deadline) {
+  const SeekQuery query{.range = range};
+  SF_CO_ASSIGN_OR_RETURN(const std::optional<std::uint64_t> offset,
+                         co_await thread.engine().Seek(std::move(file), query, deadline));
+  co_return offset.value_or(range.end());
+}
+
 }  // namespace
+
+Result<bool> OpenFileState::HasHole(const File& file, Extent range) {
+  const auto find_hole = [range](IoThread& thread, EngineFilePtr current, TimePoint deadline) {
+    return FindHole(thread, std::move(current), range, deadline);
+  };
+  SF_ASSIGN_OR_RETURN(const std::uint64_t offset,
+                      StartAndWait([&] { return StartQuery(*file.state_, {}, {}, 0, find_hole); }));
+  return offset < range.end();
+}
 
 std::uint64_t File::id() const { return state_->id; }
 

@@ -12,7 +12,8 @@
 namespace stripeflow {
 namespace {
 
-// A copy may take this much of a server's free space, so that running jobs keep the rest.
+// All copies together may take this much of a server's free space, so that running jobs keep the
+// rest.
 constexpr double kMaxSpaceFraction = 0.5;
 
 bool TakesNewFiles(const ServerInfo& server) { return server.HasLiveDisk() && !server.is_draining; }
@@ -86,11 +87,16 @@ void FileMover::UpdateState(ClusterSnapshot snapshot, FileClaim claim) {
   const std::scoped_lock lock(mutex_);
   snapshot_ = std::make_shared<ClusterSnapshot>(std::move(snapshot));
   claim_ = std::move(claim);
+  std::erase_if(reservations_,
+                [&](const Reservation& entry) { return entry.expiry_time <= update_time_; });
+  update_time_ = Clock::now();
+  state_changed_.notify_all();
 }
 
 void FileMover::CancelMoves() {
   const std::scoped_lock lock(mutex_);
   claim_.files.clear();
+  state_changed_.notify_all();
 }
 
 std::shared_ptr<const ClusterSnapshot> FileMover::GetSnapshot() const {
@@ -137,19 +143,39 @@ bool FileMover::MayImprove(const Move& move, std::uint32_t stripe_count) const {
                                 EstimateShares(layout, move.sizes, 0));
 }
 
-bool FileMover::AcceptLayout(Move& move, const Layout& layout) {
-  const std::scoped_lock lock(mutex_);
+bool FileMover::IsBetterLayout(const Move& move, const Layout& layout,
+                               const SpaceShares& target) const {
   const ClusterView& view = snapshot_->view;
-  SpaceShares target = EstimateFileShares(view, layout, move.sizes);
+  const std::size_t server_count = std::ranges::count_if(view.servers, TakesNewFiles);
+  if (layout.stripe_count < std::min<std::size_t>(move.file.layout.stripe_count, server_count))
+    return false;
   const std::size_t old_count = CountFileDomains(view, move.file.layout);
   const std::size_t new_count = CountFileDomains(view, layout);
+  if (move.widens) return new_count > old_count;
   const bool keeps_protection = layout.redundancy == Redundancy::kNone || new_count >= old_count;
-  const bool is_better = move.widens
-                             ? new_count > old_count
-                             : keeps_protection && balance_.IsImprovement(move.source, target);
-  if (!is_better || !HasRoom(*snapshot_, target)) return false;
+  return keeps_protection && balance_.IsImprovement(move.source, target);
+}
+
+SpaceShares FileMover::AddReservations(SpaceShares shares) const {
+  for (const Reservation& reservation : reservations_) {
+    for (const auto& [id, size] : reservation.shares) {
+      if (const auto share = shares.find(id); share != shares.end()) share->second += size;
+    }
+  }
+  return shares;
+}
+
+bool FileMover::AcceptLayout(Move& move, const Layout& layout) {
+  std::unique_lock lock(mutex_);
+  SpaceShares target = EstimateFileShares(snapshot_->view, layout, move.sizes);
+  for (;; state_changed_.wait(lock)) {
+    if (!IsBetterLayout(move, layout, target)) return false;
+    const SpaceShares total = AddReservations(target);
+    if (HasRoom(*snapshot_, total)) break;
+    if (total == target || !std::ranges::binary_search(claim_.files, move.file.id)) return false;
+  }
   balance_.ApplyMove(move.source, target);
-  move.target = std::move(target);
+  move.target = &reservations_.emplace_back(Reservation{std::move(target)});
   return true;
 }
 
@@ -170,7 +196,9 @@ Status FileMover::CopyAndReplace(ClusterMonitor& monitor, Move& move, std::uint3
   }
   Status status = MoveClaimedFile(monitor, cluster_, *GetSnapshot(), move.file, claimed);
   const std::scoped_lock lock(mutex_);
-  if (!status.ok() && move.target) balance_.ApplyMove(*move.target, move.source);
+  if (move.target == nullptr) return status;
+  if (!status.ok()) balance_.ApplyMove(move.target->shares, move.source);
+  move.target->expiry_time = Clock::now() + kFreeingDelay;
   return status;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <condition_variable>
+#include <list>
 #include <mutex>
 
 #include "cluster/cluster_monitor.h"
@@ -8,6 +10,9 @@
 #include "tools/file_system.h"
 
 namespace stripeflow {
+
+// The servers free the space of a replaced file after their next heartbeat.
+inline constexpr Duration kFreeingDelay = 2 * kHeartbeatInterval;
 
 // Of the servers that can get new files.
 SpaceBalance MeasureBalance(const ClusterSnapshot& snapshot);
@@ -44,18 +49,29 @@ class FileMover {
   double GetImbalance() const;
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  // The space of a copy, from its start until a snapshot shows that its original is freed.
+  struct Reservation {
+    SpaceShares shares;
+    Clock::time_point expiry_time = Clock::time_point::max();
+  };
+
   struct Move {
     const ListedFile& file;
     FileSizes sizes;
     bool widens = false;
     SpaceShares source;
-    std::optional<SpaceShares> target;  // Set once the balance includes the move.
+    Reservation* target = nullptr;  // Set once the balance includes the move.
   };
 
   std::shared_ptr<const ClusterSnapshot> GetSnapshot() const;
   bool IsClaimed(FileId file) const;
   // Whether the best layout with `stripe_count` would be worth a copy.
   bool MayImprove(const Move& move, std::uint32_t stripe_count) const;
+  bool IsBetterLayout(const Move& move, const Layout& layout, const SpaceShares& target) const;
+  SpaceShares AddReservations(SpaceShares shares) const;
+  // Waits while the copy would fit only without the other ones.
   bool AcceptLayout(Move& move, const Layout& layout);
   Status CopyAndReplace(ClusterMonitor& monitor, Move& move, std::uint32_t stripe_count);
 
@@ -63,7 +79,10 @@ class FileMover {
   const double target_deviation_;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterSnapshot> snapshot_;
+  Clock::time_point update_time_;  // Of the last UpdateState. The next snapshot is newer.
   FileClaim claim_;
+  std::list<Reservation> reservations_;
+  std::condition_variable state_changed_;
   SpaceBalance balance_;
   std::uint64_t copied_size_ = 0;
 };

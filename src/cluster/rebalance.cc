@@ -20,8 +20,6 @@ constexpr double kTargetFraction = 0.8;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kSnapshotTimeout = 3s;
 constexpr Duration kHealthTimeout = 2min;
-// The servers free the space of a replaced file after their next heartbeat.
-constexpr Duration kPassDelay = 2 * kHeartbeatInterval;
 // Further passes pick up the files that were in use.
 constexpr int kMaxIdlePassCount = 3;
 constexpr int kMaxPassCount = 20;
@@ -71,7 +69,8 @@ class Rebalancer {
       const std::uint64_t moved_file_count = report_.moved_file_count;
       SF_RETURN_IF_ERROR(RunPass());
       idle_count = report_.moved_file_count == moved_file_count ? idle_count + 1 : 0;
-      for (Duration time{}; time < kPassDelay; time += kPollInterval) SF_RETURN_IF_ERROR(Pause());
+      for (Duration time{}; time < kFreeingDelay; time += kPollInterval)
+        SF_RETURN_IF_ERROR(Pause());
     }
   }
 

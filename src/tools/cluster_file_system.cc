@@ -33,6 +33,9 @@ class ClusterFile final : public FileAccess {
   Status Write(std::uint64_t offset, ByteView data) override {
     return AddPath(file_.Write(offset, data), display_path_);
   }
+  Status WriteExtents(std::vector<WriteExtent> extents) override {
+    return AddPath(file_.WriteExtents(std::move(extents)), display_path_);
+  }
   Status Extend(std::uint64_t size) override { return AddPath(file_.Extend(size), display_path_); }
   // Every write is durable when it returns.
   Status Flush() override { return {}; }
@@ -43,6 +46,12 @@ class ClusterFile final : public FileAccess {
   Status SetAttributes(const AttributeUpdate& update) override {
     return AddPath(metadata_.SetAttributes("", update), display_path_);
   }
+  bool MayHaveHole(std::uint64_t offset, std::uint64_t size) override {
+    const Result<bool> has_hole = internal::OpenFileState::HasHole(file_, {offset, size});
+    return !has_hole.ok() || *has_hole;
+  }
+  // An extent is listed in its fragment and in that fragment's parity group.
+  std::size_t GetMinHoleSize() const override { return 2 * sizeof(Extent); }
 
  private:
   const File file_;

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/descriptor_limit.h"
+#include "client/extent_list.h"
 #include "tools/extended_attributes.h"
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
@@ -21,13 +22,31 @@ constexpr std::size_t kCopyBlockSize = 4 * kMiB;
 constexpr std::size_t kBlockConcurrency = 32;
 // The time of a smaller file goes into its metadata calls, so more of them are copied at once.
 constexpr std::size_t kSmallFileSize = kCopyBlockSize * kBlockConcurrency / kMetadataConcurrency;
-// Shorter runs of zeros are written, because each hole splits a call.
-constexpr std::size_t kMinHoleSize = 1 * kMiB;
+// Shorter runs of zeros are written unless the source has holes, because each hole splits an
+// extent.
+constexpr std::size_t kMinNewHoleSize = 1 * kMiB;
 constexpr int kMaxCreationCount = 16;
 
 bool IsZero(ByteView data) {
   return data.front() == std::byte{0} &&
          std::memcmp(data.data(), data.data() + 1, data.size() - 1) == 0;
+}
+
+// Returns `data`, which starts at `offset`, without its aligned runs of `hole_size` zeros.
+std::vector<WriteExtent> SplitAtZeros(std::uint64_t offset, ByteView data, std::size_t hole_size) {
+  std::vector<WriteExtent> extents;
+  std::size_t run_start = 0;
+  const auto end_run = [&](std::size_t end) {
+    if (end > run_start)
+      extents.push_back({offset + run_start, data.first(end).subspan(run_start)});
+  };
+  for (std::size_t index = 0; index + hole_size <= data.size(); index += hole_size) {
+    if (!IsZero(data.subspan(index, hole_size))) continue;
+    end_run(index);
+    run_start = index + hole_size;
+  }
+  end_run(data.size());
+  return extents;
 }
 
 Result<std::unique_ptr<FileAccess>> OpenSource(const FileCopy& copy, const CopyOptions& options) {
@@ -96,15 +115,21 @@ class ReplacementFile {
                      kMaxCreationCount);
   }
 
-  // Thread-safe.
-  Status WriteSparsely(std::uint64_t offset, ByteView data) {
-    std::size_t run_start = 0;
-    for (std::size_t index = 0; index + kMinHoleSize <= data.size(); index += kMinHoleSize) {
-      if (!IsZero(data.subspan(index, kMinHoleSize))) continue;
-      SF_RETURN_IF_ERROR(Write(offset + run_start, data.subspan(run_start, index - run_start)));
-      run_start = index + kMinHoleSize;
+  // Thread-safe. With `source`, from which `data` was read, it keeps the holes of that file.
+  Status WriteSparsely(FileAccess* source, std::uint64_t offset, ByteView data) {
+    std::vector<WriteExtent> extents = SplitAtZeros(offset, data, kMinNewHoleSize);
+    if (source != nullptr && !extents.empty()) {
+      const std::size_t hole_size = std::max(source->GetMinHoleSize(), file_->GetMinHoleSize());
+      std::vector<WriteExtent> nonzero_extents = SplitAtZeros(offset, data, hole_size);
+      if (client::GetTotalSize(nonzero_extents) < client::GetTotalSize(extents) &&
+          source->MayHaveHole(offset, data.size())) {
+        extents = std::move(nonzero_extents);
+      }
     }
-    return Write(offset + run_start, data.subspan(run_start));
+    if (extents.empty()) return {};
+    written_size_ += client::GetTotalSize(extents);
+    return file_->WriteExtents(std::move(extents))
+        .WithContext("cannot write " + copy_.target.ToString());
   }
 
   Status Commit(std::uint64_t size) {
@@ -173,11 +198,6 @@ class ReplacementFile {
         .WithContext("cannot write " + copy_.target.ToString());
   }
 
-  Status Write(std::uint64_t offset, ByteView data) {
-    if (data.empty()) return {};
-    written_size_ += data.size();
-    return file_->Write(offset, data).WithContext("cannot write " + copy_.target.ToString());
-  }
   FileSystem& file_system() const { return *copy_.target.directory; }
 
   const FileCopy& copy_;
@@ -210,7 +230,7 @@ class BlockCopier {
       SF_ASSIGN_OR_RETURN(const std::uint64_t read_size,
                           source_->Read(offset, {buffer.data(), size}));
       if (read_size != size) return MakeSizeChangeError(copy);
-      SF_RETURN_IF_ERROR(target_->WriteSparsely(offset, {buffer.data(), size}));
+      SF_RETURN_IF_ERROR(target_->WriteSparsely(source_.get(), offset, {buffer.data(), size}));
     }
     if (++copied_block_count_ == GetBlockCount(copy)) SF_RETURN_IF_ERROR(Commit(copy, options));
     return size;
@@ -327,7 +347,7 @@ Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
   ReplacementFile target(copy, options);
   SF_RETURN_IF_ERROR(target.Create());
   SF_ASSIGN_OR_RETURN(const std::uint64_t size,
-                      transfer(std::bind_front(&ReplacementFile::WriteSparsely, &target)));
+                      transfer(std::bind_front(&ReplacementFile::WriteSparsely, &target, nullptr)));
   SF_RETURN_IF_ERROR(target.Commit(size));
   return size;
 }

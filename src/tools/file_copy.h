@@ -45,7 +45,8 @@ struct FileCopy {
 
 // Copies regular files, several blocks at a time across all of them. Each is written under a
 // temporary name and renamed when it is complete and durable, so a failure never damages an
-// existing target, even if that is the source under another name. Blocks of zeros become holes.
+// existing target, even if that is the source under another name. Holes stay holes, and long
+// runs of zeros become holes.
 Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options);
 
 // Copies sequentially, for a source or target that is a pipe or a device. A regular target is

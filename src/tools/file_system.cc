@@ -4,6 +4,11 @@
 
 namespace stripeflow {
 
+Status FileAccess::WriteExtents(std::vector<WriteExtent> extents) {
+  for (const WriteExtent& extent : extents) SF_RETURN_IF_ERROR(Write(extent.offset, extent.data));
+  return {};
+}
+
 Status FileSystem::RemoveNames(std::span<const std::string> names, bool are_directories) {
   for (const std::string& name : names) {
     Status status = are_directories ? RemoveDirectory(name) : Unlink(name);

@@ -28,6 +28,7 @@ class FileAccess {
   // Reads fewer bytes than requested only at the end of the file.
   virtual Result<std::uint64_t> Read(std::uint64_t offset, MutableByteView data) = 0;
   virtual Status Write(std::uint64_t offset, ByteView data) = 0;
+  virtual Status WriteExtents(std::vector<WriteExtent> extents);
   // Raises the size to `size`, which is not below the current size.
   virtual Status Extend(std::uint64_t size) = 0;
   // Makes the written bytes and the attributes durable.
@@ -38,6 +39,10 @@ class FileAccess {
   virtual Status SetAttributes(const AttributeUpdate& update) = 0;
   // Returns false only if the range is known to be a hole.
   virtual bool MayHaveData(std::uint64_t /*offset*/, std::uint64_t /*size*/) { return true; }
+  // Returns false only if the range is known to have no hole.
+  virtual bool MayHaveHole(std::uint64_t offset, std::uint64_t size) = 0;
+  // The size of the shortest aligned hole that saves space.
+  virtual std::size_t GetMinHoleSize() const = 0;
   // Evicts the file's clean pages from this host's cache.
   virtual void DropCache() {}
 };

@@ -46,6 +46,10 @@ class SalvagedFile final : public FileAccess {
   Status SetAttributes(const AttributeUpdate& update) override {
     return file_->SetAttributes(update);
   }
+  bool MayHaveHole(std::uint64_t offset, std::uint64_t size) override {
+    return file_->MayHaveHole(offset, size);
+  }
+  std::size_t GetMinHoleSize() const override { return file_->GetMinHoleSize(); }
 
  private:
   const std::unique_ptr<FileAccess> file_;
