@@ -15,6 +15,6 @@ data.
 The first version recorded the writing thread, and took a finished thread for a dead process. A second model-run test found
 that; `AKilledChildLeavesTheBufferedWritesOfItsParent` covers it.
 
-**Cost.** A killed process takes up to 1 s longer to exit. Other processes' writes in the same batches fail too.
+**Cost.** A killed process takes up to 1 s longer to exit.
 
-**Test.** `StalledBufferTest.TheStalledBufferedWritesOfAKilledProcessFail` and `AnInterruptedCloseLeavesNoBufferedWrite`
+**Test.** `StalledBufferTest.TheStalledBufferedWritesOfAKilledProcessFail` ([a handled signal no longer ends a `close`](handled-signal-destroys-checkpoint.md))

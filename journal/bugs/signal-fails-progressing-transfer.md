@@ -6,4 +6,4 @@
 
 **Fix.** That second starts again with each finished slice.
 
-**Test.** `CallProgressTest.OnlyACallOfSeveralSlicesRecordsProgress`.
+**Test.** `CallProgressTest`. [Slices were too coarse](signal-fails-wide-or-locked-write.md).

@@ -10,6 +10,7 @@ namespace stripeflow::client {
 namespace {
 
 constexpr std::size_t kMaxNamedServerCount = 3;
+constexpr Duration kDeliveryPollInterval = 200ms;
 
 }  // namespace
 
@@ -47,6 +48,7 @@ std::int64_t Call::IssueFileTime() {
 }
 
 void Call::RecordAck(ServerId server, const WriteAck& ack) {
+  RecordProgress();
   write_time_check_.RecordAck(ack);
   engine_.write_order.RecordAppends(file(), ack.appends);
   RecordModeAge(*this, GetModeAgeUs(ack.appends));
@@ -58,6 +60,17 @@ void Call::RecordAck(ServerId server, const WriteAck& ack) {
 void Call::RecordFailover(const Status& error) {
   last_failover_ = error.message();
   ++statistics().retry_count;
+}
+
+TimePoint Call::GetPollTime() const {
+  return progress_time_ != nullptr ? std::min(deadline_, loop().Now() + kDeliveryPollInterval)
+                                   : deadline_;
+}
+
+void Call::PollDeliveries() {
+  for (ServerRequest* request : requests_) {
+    if (request->PollDelivery()) RecordProgress();
+  }
 }
 
 Status Call::DescribeTimeout(std::string_view reason) const {

@@ -56,7 +56,6 @@ struct EngineFile {
   std::shared_ptr<ModeTracker> mode_tracker;            // Optional, and shared between threads.
   // Shared by all EngineFiles of one open file.
   std::shared_ptr<FileClock> clock = std::make_shared<FileClock>();
-  TimePoint progress_time = TimePoint::min();  // When a call last finished one of several slices.
 };
 
 // The state that all calls of one engine share.
@@ -81,9 +80,15 @@ struct EngineContext {
 // One call in progress. Its steps retry without limit; the deadline ends them by cancellation.
 class Call {
  public:
-  // `name` is for error messages, and outlives the call like `engine`.
-  Call(EngineContext& engine, EngineFilePtr file, const char* name, TimePoint deadline)
-      : engine_(engine), file_(std::move(file)), name_(name), deadline_(deadline) {}
+  // `name` is for error messages, and outlives the call like `engine`. See ClientEngine::Write for
+  // `progress_time`.
+  Call(EngineContext& engine, EngineFilePtr file, const char* name, TimePoint deadline,
+       TimePoint* progress_time = nullptr)
+      : engine_(engine),
+        file_(std::move(file)),
+        name_(name),
+        deadline_(deadline),
+        progress_time_(progress_time) {}
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
 
@@ -109,7 +114,9 @@ class Call {
   FileClock& file_clock() const { return *file_->clock; }
   WriteTimeCheck& write_time_check() { return write_time_check_; }
   std::uint64_t& read_end() const { return file_->read_end; }
-  void RecordProgress() const { file_->progress_time = loop().Now(); }
+  void RecordProgress() const {
+    if (progress_time_ != nullptr) *progress_time_ = loop().Now();
+  }
   TimePoint deadline() const { return deadline_; }
   std::map<ServerId, Version>& resolved_truncate_versions() const {
     return file_->resolved_truncate_versions;
@@ -138,7 +145,11 @@ class Call {
   template <typename T>
   Task<T> Run(Task<T> task) {
     RunningTask<T> running(loop(), std::move(task));
-    const bool is_done = co_await running.WaitUntil(deadline_);
+    bool is_done = false;
+    do {
+      is_done = co_await running.WaitUntil(GetPollTime());
+      if (!is_done) PollDeliveries();
+    } while (!is_done && loop().Now() < deadline_);
     T result = is_done ? running.TakeResult() : T(DescribeTimeout("deadline exceeded"));
     if (result.ok()) co_return result;
     co_return GetStatus(result).WithContext(fmt::format("{} of file {}", name_, file()));
@@ -160,6 +171,9 @@ class Call {
  private:
   friend class ServerRequest;
 
+  TimePoint GetPollTime() const;
+  // On a slow link, all flows of a wide write send for seconds before the first has an answer.
+  void PollDeliveries();
   // Names the servers that the call is waiting for.
   Status DescribeTimeout(std::string_view reason) const;
 
@@ -167,10 +181,11 @@ class Call {
   EngineFilePtr file_;
   const char* name_;
   TimePoint deadline_;
+  TimePoint* progress_time_;
   std::uint64_t buffered_end_offset_ = 0;
   std::optional<AppendAnnouncement> announced_append_;
   Function<void(ServerLink&)> before_size_query_;
-  std::list<const ServerRequest*> requests_;
+  std::list<ServerRequest*> requests_;
   WriteTimeCheck write_time_check_{*this};
   std::set<ServerId> notifying_servers_;
   std::string last_failover_;

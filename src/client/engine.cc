@@ -84,9 +84,10 @@ EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bo
 }
 
 Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
-                                 TimePoint deadline, BufferAccess access) {
+                                 TimePoint deadline, BufferAccess access,
+                                 TimePoint* progress_time) {
   read_ahead_->PrepareChange(file->handle.id);
-  Call call(*context_, std::move(file), "write", deadline);
+  Call call(*context_, std::move(file), "write", deadline, progress_time);
   const Extent span = client::GetWriteSpan(extents);
   Task<Status> write = ReportFailure(call.file(), span, RunWrite(call, std::move(extents), access));
   co_return co_await call.Run(RunAndWaitForWatchers(call, std::move(write)));
@@ -103,9 +104,10 @@ Task<Status> ClientEngine::ReportFailure(FileId file, Extent extent, Task<Status
 }
 
 Task<Status> ClientEngine::WriteBack(EngineFilePtr file, std::vector<WriteExtent> extents,
-                                     const WriteVersions* versions, TimePoint deadline) {
+                                     const WriteVersions* versions, TimePoint deadline,
+                                     TimePoint* progress_time) {
   read_ahead_->PrepareChange(file->handle.id);
-  Call call(*context_, std::move(file), "write", deadline);
+  Call call(*context_, std::move(file), "write", deadline, progress_time);
   const Extent span = client::GetWriteSpan(extents);
   Task<Status> write = RunWrite(call, std::move(extents), BufferAccess::kExclusive, versions);
   if (versions == nullptr) co_return co_await call.Run(std::move(write));
@@ -148,12 +150,13 @@ Task<Result<AppendOutcome>> ClientEngine::TryAppend(EngineFilePtr file, AppendPo
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                               TimePoint deadline, BufferAccess access) {
+                                               TimePoint deadline, BufferAccess access,
+                                               TimePoint* progress_time) {
   if (extents.size() == 1) {
     const bool is_filled = co_await read_ahead_->Read(file, extents[0], deadline);
     if (is_filled) co_return extents[0].data.size();
   }
-  Call call(*context_, std::move(file), "read", deadline);
+  Call call(*context_, std::move(file), "read", deadline, progress_time);
   co_return co_await call.Run(RunRead(call, std::move(extents), access));
 }
 

@@ -140,12 +140,15 @@ class ClientEngine {
   static EngineFilePtr AddFence(const EngineFilePtr& file, std::function<bool()> fence);
 
   // Overlapping writes to one file id take effect in the order in which their tasks were started.
+  // The optional `progress_time` outlives the task, and is set whenever the call's data has moved.
   Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline,
-                     BufferAccess access = BufferAccess::kShared);
+                     BufferAccess access = BufferAccess::kShared,
+                     TimePoint* progress_time = nullptr);
   // Write, for data from a cache, to which it has exclusive access. It leaves out WaitForWatchers.
   // `versions` is null, or covers `extents` and outlives the task.
   Task<Status> WriteBack(EngineFilePtr file, std::vector<WriteExtent> extents,
-                         const WriteVersions* versions, TimePoint deadline);
+                         const WriteVersions* versions, TimePoint deadline,
+                         TimePoint* progress_time = nullptr);
   // Orders a write of `extent`, which is not empty, before its data is passed to WriteBack.
   Task<Result<WriteVersions>> FetchWriteVersions(EngineFilePtr file, Extent extent,
                                                  TimePoint deadline);
@@ -164,7 +167,8 @@ class ClientEngine {
                                         Function<Status()> check_locks, TimePoint deadline);
   // Returns how many of the requested bytes lie below the file size.
   Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                   TimePoint deadline, BufferAccess access = BufferAccess::kShared);
+                                   TimePoint deadline, BufferAccess access = BufferAccess::kShared,
+                                   TimePoint* progress_time = nullptr);
   // Returns the cached block that contains `offset`, if any.
   std::optional<LeasedBytes> GetLeasedBytes(const EngineFilePtr& file, std::uint64_t offset) const;
   // The same for the start of `extent`, if that block is current. The part of `extent` in the block

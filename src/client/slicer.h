@@ -25,15 +25,9 @@ class Slicer {
   template <typename RunSlice>
   Task<Status> RunSlices(TaskGroup& slices, RunSlice run_slice) {
     const std::size_t max_count = call_.options().max_slice_count;
-    std::size_t count = 0;
-    for (; !shares_.empty(); ++count) {
+    while (!shares_.empty()) {
       SF_CO_RETURN_IF_ERROR(co_await slices.Wait(max_count - 1));
-      if (count >= max_count) call_.RecordProgress();
       slices.Spawn(run_slice());
-    }
-    for (count = std::min(count, max_count); count > 1; --count) {
-      SF_CO_RETURN_IF_ERROR(co_await slices.Wait(count - 1));
-      call_.RecordProgress();
     }
     co_return co_await slices.Wait();
   }

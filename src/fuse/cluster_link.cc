@@ -92,16 +92,20 @@ EngineFilePtr ClusterLink::FenceFile(SessionId session, EngineFilePtr file) {
 }
 
 Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,
-                                          std::vector<WriteExtent> extents, BufferAccess access) {
-  return RunUnderLocks(session, engine_.Write(FenceFile(session, std::move(file)),
-                                              std::move(extents), GetDeadline(), access));
+                                          std::vector<WriteExtent> extents, BufferAccess access,
+                                          TimePoint* progress_time) {
+  return RunUnderLocks(
+      session, engine_.Write(FenceFile(session, std::move(file)), std::move(extents), GetDeadline(),
+                             access, progress_time));
 }
 
 Task<Status> ClusterLink::WriteBackUnderLocks(SessionId session, EngineFilePtr file,
                                               std::vector<WriteExtent> extents,
-                                              const WriteVersions* versions) {
-  return RunUnderLocks(session, engine_.WriteBack(FenceFile(session, std::move(file)),
-                                                  std::move(extents), versions, GetDeadline()));
+                                              const WriteVersions* versions,
+                                              TimePoint* progress_time) {
+  return RunUnderLocks(
+      session, engine_.WriteBack(FenceFile(session, std::move(file)), std::move(extents), versions,
+                                 GetDeadline(), progress_time));
 }
 
 Task<Status> ClusterLink::RunUnderLocks(SessionId session, Task<Status> write) {

@@ -67,11 +67,13 @@ class ClusterLink {
   // starts when the task does, and is cancelled when the lease runs out.
   Task<Status> WriteUnderLocks(SessionId session, EngineFilePtr file,
                                std::vector<WriteExtent> extents,
-                               BufferAccess access = BufferAccess::kExclusive);
+                               BufferAccess access = BufferAccess::kExclusive,
+                               TimePoint* progress_time = nullptr);
   // The same for ClientEngine::WriteBack.
   Task<Status> WriteBackUnderLocks(SessionId session, EngineFilePtr file,
                                    std::vector<WriteExtent> extents,
-                                   const WriteVersions* versions = nullptr);
+                                   const WriteVersions* versions = nullptr,
+                                   TimePoint* progress_time = nullptr);
 
  private:
   Task<Status> RunUnderLocks(SessionId session, Task<Status> write);

@@ -20,6 +20,7 @@ constexpr Duration kMaintenanceInterval = 10s;
 // A thread may wait for a page that waits for a server, so each file has its own limit instead.
 constexpr std::size_t kMaxExecutorThreadCount = SIZE_MAX;
 constexpr Duration kShutdownTimeout = 10s;
+constexpr Duration kFailureMarkerTimeout = 2s;
 constexpr Duration kCloseSessionTimeout = 2s;
 
 }  // namespace
@@ -101,13 +102,17 @@ Task<> Shard::RunRequest(Request request, BoundOperation operation) {
   request.ReplyStatus(error);
 }
 
-Task<Status> Shard::WaitUnlessInterrupted(const Request& request, Task<Status> task) {
+Task<Status> Shard::WaitUnlessInterrupted(Request& request, Task<Status> task) {
   const TimePoint start_time = loop_->Now();
   RunningTask<Status> running_task(*loop_, std::move(task));
   while (true) {
     const bool is_done = co_await running_task.WaitUntil(loop_->Now() + kInterruptPollInterval);
     if (is_done) co_return running_task.TakeResult();
-    const Duration wait_time = loop_->Now() - std::max(start_time, request.GetProgressTime());
+    TimePoint progress_time = std::max(start_time, request.progress_time());
+    // Most calls on a file first wait for its buffered writes.
+    if (const auto node = request.io_call() ? files_.Find(request.io_call()->file) : nullptr)
+      progress_time = std::max(progress_time, node->write_behind.progress_time());
+    const Duration wait_time = loop_->Now() - progress_time;
     if (request.ShouldInterrupt(wait_time)) co_return Status(EINTR, "interrupted");
   }
 }
@@ -139,16 +144,17 @@ Task<> Shard::FlushOpenFiles() {
   for (const auto& entry : nodes) co_await entry.second->write_behind.Drain();
 }
 
+void Shard::DiscardBufferedWrites() {
+  for (const auto& entry : files_.open_nodes())
+    entry.second->write_behind.Discard([](const BufferedWriter& /*writer*/) { return true; });
+}
+
 Task<Status> Shard::Shutdown() {
   is_stopping_ = true;
   ReportStopToJobs(*this);
   requests_.CancelAll();
   // The writers can then exit without waiting for their data (I6).
-  if (IsAborted(mount_.connection().descriptor)) {
-    for (const auto& entry : files_.open_nodes()) {
-      entry.second->write_behind.Discard([](const BufferedWriter& /*writer*/) { return true; });
-    }
-  }
+  if (IsAborted(mount_.connection().descriptor)) DiscardBufferedWrites();
   periodic_tasks_.CancelAll();
   change_monitor_.Stop();
   const TimePoint deadline = loop_->Now() + kShutdownTimeout;
@@ -157,7 +163,13 @@ Task<Status> Shard::Shutdown() {
   while ((!flush.is_done() || detached_tasks_.size() != 0) && loop_->Now() < deadline) {
     co_await SleepFor(*loop_, 1ms);
   }
-  if (!flush.is_done()) spdlog::error("stopping before all open files were flushed");
+  if (!flush.is_done()) {
+    spdlog::error("stopping before all open files were flushed");
+    DiscardBufferedWrites();
+    const TimePoint marker_deadline = loop_->Now() + kFailureMarkerTimeout;
+    while (FailureMarker::HasPendingFailures() && loop_->Now() < marker_deadline)
+      co_await SleepFor(*loop_, 1ms);
+  }
   if (this == &mount_.GetNamespaceShard()) co_await UnregisterMount(*this);
   co_return co_await link_.session().Close(loop_->Now() + kCloseSessionTimeout);
 }

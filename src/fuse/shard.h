@@ -75,10 +75,11 @@ class Shard {
 
   void Serve(Request request, BoundOperation operation);
   Task<> RunRequest(Request request, BoundOperation operation);
-  Task<Status> WaitUnlessInterrupted(const Request& request, Task<Status> task);
+  Task<Status> WaitUnlessInterrupted(Request& request, Task<Status> task);
   Task<> MonitorOpenFiles();
   Task<> RunMaintenance();
   Task<> FlushOpenFiles();
+  void DiscardBufferedWrites();
   Task<Status> Shutdown();
 
   Mount& mount_;

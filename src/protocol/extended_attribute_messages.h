@@ -9,6 +9,17 @@ inline constexpr std::string_view kUserAttributePrefix = "user.";
 // For the encoded user attributes of one file, each of which has 8 bytes besides name and value.
 inline constexpr std::size_t kMaxUserAttributeBytes = 64 * kKiB;
 
+// A file with this attribute lacks data of a write that had returned, so it gets no new name. The
+// value is the cause. A truncate to the size 0 removes it.
+inline constexpr std::string_view kFailedWriteAttributeName = "user.stripeflow.failed_write";
+
+inline Status MakeFailedWriteError(FileId file, std::string_view cause) {
+  return MakeError(EIO,
+                   "file={} cannot get a new name, because a buffered write to it has failed with "
+                   "{:?}: empty the file, or remove its attribute {}",
+                   file, cause, kFailedWriteAttributeName);
+}
+
 inline bool IsUserAttributeName(std::string_view name) {
   return name.starts_with(kUserAttributePrefix);
 }

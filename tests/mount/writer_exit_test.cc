@@ -101,6 +101,7 @@ class StalledBufferTest : public WriteBehindFixture {
     cluster().Resume(parity_server_);
     WriteAt(OpenFile(GetSecondPath("file")), 0, "restart");
     EXPECT_EQ(GetErrno(::fsync(survivor_.get())), EIO);
+    EXPECT_EQ(GetErrno(::rename(GetSecondPath("file").c_str(), GetSecondPath("new").c_str())), EIO);
     EXPECT_FALSE(WaitUntil([&] { return ReadWholeFile(GetSecondPath("file")) != "restart"; }, 2s));
   }
 
@@ -118,17 +119,42 @@ TEST_F(StalledBufferTest, TheStalledBufferedWritesOfAKilledProcessFail) {
   ExpectDroppedWrite();
 }
 
-TEST_F(StalledBufferTest, AnInterruptedCloseLeavesNoBufferedWrite) {
+TEST_F(StalledBufferTest, AHandledSignalDoesNotEndAClose) {
   ChildProcess writer([&]() -> int {
-    WriteAt(file_, 0, "late");
+    WriteAt(file_, 0, "text");
     std::signal(SIGTERM, [](int /*signal*/) {});
     const std::jthread signaler([closer = ::pthread_self()] {
       while (::pthread_kill(closer, SIGTERM) == 0) std::this_thread::sleep_for(50ms);
     });
     ::_exit(GetErrno(::close(file_.get())));
   });
-  ASSERT_EQ(writer.Wait(), EINTR);
+  EXPECT_EQ(writer.Wait(2s), -1);
+  cluster().Resume(parity_server_);
+  EXPECT_EQ(writer.Wait(), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
+}
+
+TEST_F(StalledBufferTest, TheStalledBufferedWritesOfATerminatedProcessFail) {
+  ChildProcess writer([&] {
+    WriteAt(file_, 0, "late");
+    return ::kill(::getpid(), SIGTERM);
+  });
+  ASSERT_EQ(writer.Wait(), 128 + SIGTERM);
   ExpectDroppedWrite();
+}
+
+// The two writes usually share a batch. Otherwise only that of the killed process fails.
+TEST_F(StalledBufferTest, AKilledProcessLeavesTheWritesOfOthersInItsBatch) {
+  WriteAt(survivor_, 0, "text");
+  ChildProcess writer([&] {
+    WriteAt(file_, 4, "late");
+    return ::kill(::getpid(), SIGKILL);
+  });
+  writer.Wait(2s);
+  cluster().Resume(parity_server_);
+  EXPECT_EQ(writer.Wait(), 128 + SIGKILL);
+  ::fsync(file_.get());
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")).substr(0, 4), "text");
 }
 
 TEST_F(StalledBufferTest, AKilledChildLeavesTheBufferedWritesOfItsParent) {

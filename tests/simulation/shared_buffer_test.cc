@@ -29,7 +29,6 @@ class BufferScenario : public Scenario {
   auto StartTruncate(std::uint64_t size) {
     return Start(client().engine().Truncate(opened_, size, GetDeadline()));
   }
-  TimePoint GetProgressTime() const { return opened_->progress_time; }
   ByteVector ReadBytes(std::size_t size) {
     ByteVector bytes(size);
     SF_EXPECT_OK(Wait(StartRead({{0, bytes}})));
@@ -66,15 +65,6 @@ TEST(StagingTest, WritesThatWaitForAPausedHomeBlockNoWriteThatChoosesItAsHolder)
     EXPECT_LT(scenario.MeasureTime([&] { SF_EXPECT_OK(scenario.Wait(write)); }) / 1ms, 1000);
   }
   scenario.clients()[0]->Kill();  // Its writes refer to `data`.
-}
-
-TEST(CallProgressTest, OnlyACallOfSeveralSlicesRecordsProgress) {
-  BufferScenario scenario({.engine = {.slice_size_per_server = 8 * kKiB}});
-  SF_EXPECT_OK(scenario.Wait(scenario.StartWrite(0, MakeBytes(1))));
-  EXPECT_EQ(scenario.GetProgressTime(), TimePoint::min());
-  const TimePoint start_time = scenario.simulator.Now();
-  SF_EXPECT_OK(scenario.Wait(scenario.StartWrite(0, MakeBytes(kMiB))));
-  EXPECT_GT(scenario.GetProgressTime() - start_time, (scenario.simulator.Now() - start_time) / 2);
 }
 
 class SharedBufferTest : public RedundancyTest {};

@@ -43,6 +43,7 @@ class ClientFlow : public StreamHandler {
   void Succeed();
   void Fail(Status error);
   void RecordLoad(const LoadReport& load) { loads_.AddReport(link().id(), load); }
+  ServerRequest& request() const { return request_; }
   Call& call() const { return request_.call(); }
   ServerLink& link() const { return request_.link(); }
 

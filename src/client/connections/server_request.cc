@@ -32,6 +32,8 @@ ServerRequest::~ServerRequest() {
 
 Task<Status> ServerRequest::WaitForRetry(Status error) {
   last_error_ = std::move(error);
+  has_new_data_ = false;
+  queued_size_ = 0;
   EventLoop& loop = call_.loop();
   MetaClient& meta = call_.engine().meta;
   if (last_error_.code() == EACCES) {
@@ -70,6 +72,13 @@ Task<Status> ServerRequest::WaitForRetry(Status error) {
     co_return Status();
   co_return MakeError(ESTALE, "file={} was deleted before server={} was removed", call_.file(),
                       link_.id());
+}
+
+bool ServerRequest::PollDelivery() {
+  if (!has_new_data_ && delivered_size_ >= queued_size_) return false;
+  const Channel::Progress progress = link_.channel().GetProgress();
+  if (std::exchange(has_new_data_, false)) queued_size_ = progress.queued_size;
+  return std::exchange(delivered_size_, progress.delivered_size) < progress.delivered_size;
 }
 
 std::string ServerRequest::Describe() const {

@@ -32,6 +32,10 @@ class ServerRequest {
   Task<Status> WaitForRetry(Status error);
   // Sets the delay that the server asked for.
   void SetRetryDelay(Duration delay) { retry_delay_ = delay; }
+  // Call it after the current attempt has queued data.
+  void RecordQueuedData() { has_new_data_ = true; }
+  // Whether that data, or what precedes it on the connection, has moved since the previous call.
+  bool PollDelivery();
   // Names the server, the purpose and the last error.
   std::string Describe() const;
 
@@ -40,10 +44,14 @@ class ServerRequest {
   ServerLink& link_;
   const char* purpose_;
   RetryPolicy policy_;
-  std::list<const ServerRequest*>::iterator position_;
+  std::list<ServerRequest*>::iterator position_;
   Status last_error_;
   int failure_count_ = 0;
   Duration retry_delay_{};
+  bool has_new_data_ = false;
+  // As in Channel::Progress, at the last poll that found new data, and at the last poll.
+  std::uint64_t queued_size_ = 0;
+  std::uint64_t delivered_size_ = 0;
 };
 
 // Sends `message` until it has a final answer. The reply's payload is stored in `reply_payload`.

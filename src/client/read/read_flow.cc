@@ -72,6 +72,7 @@ class ReadFlow final : public ClientFlow {
     if (slice_.IsPrivate(share_))
       std::ranges::copy(chunk_.pieces, std::back_inserter(share_.pieces));
     std::ranges::move(chunk_.referrals, std::back_inserter(share_.referrals));
+    call().RecordProgress();
     chunk_offset_ = GetChunkEnd();
     if (chunk_offset_ == share_.buffer.size()) Succeed();
     return {};

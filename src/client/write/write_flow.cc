@@ -43,6 +43,7 @@ void WriteFlow::UseCredits(std::uint32_t credit_count) {
   SF_CHECK(is_ready_);  // I6
   link().RecordChunk();
   for (; credit_count > 0 && sent_count_ < chunk_count_; --credit_count) SendChunk(sent_count_++);
+  request().RecordQueuedData();
   last_send_time_ = call().loop().Now();
 }
 

@@ -40,11 +40,12 @@ std::optional<SignalSet> ReadPendingSignals(pid_t thread_id, std::uint64_t defer
   if (!status.ok()) return std::nullopt;
   std::uint64_t pending = (ParseMask(*status, "SigPnd") | ParseMask(*status, "ShdPnd")) &
                           (~ParseMask(*status, "SigBlk") | deferred_signals);
-  // The kernel adds SIGKILL by itself for a fatal signal, unless that dumps core.
+  // The kernel adds SIGKILL by itself for a fatal signal, unless that dumps core. A thread that is
+  // exiting has taken its SIGKILL, but the signal itself stays pending.
   const SignalSet unhandled(pending & ~ParseMask(*status, "SigCgt") &
                             ~ParseMask(*status, "SigIgn"));
-  for (const int signal :
-       {SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS}) {
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM, SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS,
+                           SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS}) {
     if (unhandled.Contains(signal)) pending |= std::uint64_t{1} << (SIGKILL - 1);
   }
   return SignalSet(pending);

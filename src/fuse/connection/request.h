@@ -62,9 +62,8 @@ class Request {
   // For a request that may be asynchronous, which gets no notice. It ends with that process.
   void SetProcess(std::shared_ptr<ProcessWatch> process) { process_ = std::move(process); }
   const std::shared_ptr<ProcessWatch>& process() const { return process_; }
-  // On the current shard, the request counts as waiting only since `*time`.
-  void SetProgressTime(std::shared_ptr<const TimePoint> time) { progress_time_ = std::move(time); }
-  TimePoint GetProgressTime() const { return progress_time_ ? *progress_time_ : TimePoint::min(); }
+  // On the current shard, the request counts as waiting only since this time.
+  TimePoint& progress_time() { return progress_time_; }
   // Whether to cancel the request, which has waited for `wait_time`, and reply EINTR.
   bool ShouldInterrupt(Duration wait_time) const;
 
@@ -85,7 +84,7 @@ class Request {
   std::optional<IoCall> io_call_;
   std::uint64_t deferred_signals_ = 0;
   std::shared_ptr<ProcessWatch> process_;
-  std::shared_ptr<const TimePoint> progress_time_;
+  TimePoint progress_time_ = TimePoint::min();
   InterruptPolicy interrupt_policy_ = InterruptPolicy::kTermination;
 };
 

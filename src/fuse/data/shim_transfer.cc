@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "client/call.h"
 #include "fuse/access/privilege_bits.h"
 #include "fuse/data/write_routing.h"
 #include "fuse/mount.h"
@@ -63,11 +62,11 @@ Status ReplyTransfer(Shard& shard, Request& request, Transfer& transfer,
 Task<Status> ReadIntoBuffer(Shard& shard, Request& request, EngineFilePtr file, Transfer transfer) {
   const AssistedTransfer assistance(shard.link(),
                                     transfer.uses_helpers ? transfer.message.size : 0);
-  request.SetProgressTime({file, &file->progress_time});
   std::vector<ReadExtent> extents = {{transfer.message.offset, transfer.data()}};
   SF_CO_ASSIGN_OR_RETURN(
       const std::uint64_t size,
-      co_await shard.link().engine().Read(file, std::move(extents), shard.link().GetDeadline()));
+      co_await shard.link().engine().Read(file, std::move(extents), shard.link().GetDeadline(),
+                                          BufferAccess::kShared, &request.progress_time()));
   co_return ReplyTransfer(shard, request, transfer, size);
 }
 
@@ -85,10 +84,9 @@ Task<Status> WriteFromBuffer(Shard& shard, Request& request, EngineFilePtr file,
                              Transfer transfer) {
   const AssistedTransfer assistance(shard.link(),
                                     transfer.uses_helpers ? transfer.message.size : 0);
-  request.SetProgressTime({file, &file->progress_time});
   std::vector<WriteExtent> extents = {{transfer.message.offset, transfer.data()}};
   const Status status = co_await shard.link().WriteUnderLocks(
-      transfer.session, file, std::move(extents), BufferAccess::kShared);
+      transfer.session, file, std::move(extents), BufferAccess::kShared, &request.progress_time());
   // An ioctl does not name its lock owner. So any lock on the file fences the transfer, and once
   // one may be lost, the kernel's request decides.
   if (!status.ok() && transfer.session != 0 &&

@@ -46,6 +46,7 @@ WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budge
       budget_(budget),
       layout_(layout),
       file_(std::move(file)),
+      failure_marker_(link, file_->handle.id),
       submit_timer_(link.loop()),
       batch_finished_(link.loop()) {}
 
@@ -154,27 +155,31 @@ Task<Result<std::uint64_t>> WriteBehindBuffer::ReadServers(std::uint64_t offset,
                              BufferAccess::kExclusive);
 }
 
-Task<> WriteBehindBuffer::Drain(std::optional<Duration> max_age) {
+Task<> WriteBehindBuffer::Drain() {
   SubmitOpenBatch();
   const std::uint64_t end_number = open_number_;
-  while (!batches_.empty() && batches_.begin()->first < end_number) {
-    if (!max_age) {
-      co_await batch_finished_.Wait();
-      continue;
-    }
-    const TimePoint deadline = batches_.begin()->second.start_time + *max_age;
-    if (link_.loop().Now() >= deadline) break;
-    co_await batch_finished_.WaitUntil(deadline);
-  }
+  while (!batches_.empty() && batches_.begin()->first < end_number) co_await batch_finished_.Wait();
+  co_await failure_marker_.WaitForAttempt();
 }
 
-void WriteBehindBuffer::Discard(const Function<bool(const BufferedWriter&)>& is_selected) {
+void WriteBehindBuffer::Discard(const WriterFilter& is_selected) {
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     const auto& [number, batch] = *entry++;
     if (std::ranges::any_of(batch.writers, std::cref(is_selected))) {
       FinishBatch(number, {EIO, "its process did not wait for it"});
     }
   }
+}
+
+std::set<pid_t> WriteBehindBuffer::ListSharingProcesses(const WriterFilter& is_selected) const {
+  std::set<pid_t> process_ids;
+  for (const auto& [number, batch] : batches_) {
+    if (std::ranges::none_of(batch.writers, std::cref(is_selected))) continue;
+    for (const BufferedWriter& writer : batch.writers) {
+      if (!is_selected(writer)) process_ids.insert(writer.process_id);
+    }
+  }
+  return process_ids;
 }
 
 std::uint64_t WriteBehindBuffer::GetEndOffset() const {
@@ -203,11 +208,9 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
        !open_batch->second.versions.CanMerge(versions, submitted_versions_))) {
     SubmitOpenBatch();
   }
+  if (batches_.empty()) progress_time_ = link_.loop().Now();
   Batch& batch = batches_[open_number_];
-  if (batch.runs.empty()) {
-    batch.start_time = link_.loop().Now();
-    submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
-  }
+  if (batch.runs.empty()) submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
   batch.versions.Merge(versions);
   for (const auto& job : writer.jobs) batch.job_writes.try_emplace(job, job);
   batch.writers.insert(std::move(writer));
@@ -251,8 +254,8 @@ Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
   extents.reserve(batch.runs.size());
   for (const Run& run : batch.runs) extents.push_back({run.offset, run.data});
   const AssistedTransfer assistance(link_, batch.size > 2 * kMaxBatchSize ? batch.size : 0);
-  const Status status =
-      co_await link_.WriteBackUnderLocks(batch.session, file_, std::move(extents), &batch.versions);
+  const Status status = co_await link_.WriteBackUnderLocks(batch.session, file_, std::move(extents),
+                                                           &batch.versions, &progress_time_);
   // The batch owns this coroutine.
   link_.loop().Defer(guard_.Bind([this, number, status] { FinishBatch(number, status); }));
 }
@@ -263,6 +266,7 @@ void WriteBehindBuffer::FinishBatch(std::uint64_t number, const Status& status) 
   if (!status.ok()) {
     ++failure_count_;
     last_failure_ = status.WithContext("an earlier buffered write failed");
+    failure_marker_.RecordFailure(status);
   }
   for (auto& [job, write] : batch.job_writes) write.SetStatus(status.ok() ? status : last_failure_);
   RaiseVersions(ended_versions_, batch.versions);

@@ -9,6 +9,7 @@
 #include "client/write/write_versions.h"
 #include "fuse/access/quota_table.h"
 #include "fuse/cluster_link.h"
+#include "fuse/data/failure_marker.h"
 #include "fuse/jobs/job_table.h"
 
 namespace stripeflow::mount {
@@ -21,6 +22,7 @@ class WriteBehindBudget {
 
   std::size_t capacity() const { return capacity_; }
   bool TryReserve(std::size_t size) const;
+  static bool IsUsed() { return used_size_ != 0; }
   static void Release(std::size_t size) { used_size_ -= size; }
 
  private:
@@ -40,6 +42,8 @@ struct BufferedWriter {
 // Gathers one file's writes into extent lists and writes those in the background.
 class WriteBehindBuffer {
  public:
+  using WriterFilter = Function<bool(const BufferedWriter&)>;
+
   WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget, const Layout& layout,
                     EngineFilePtr file);
 
@@ -52,11 +56,13 @@ class WriteBehindBuffer {
   // Reads from `offset` on, including the buffered bytes, and returns the size. It waits for their
   // writes only if another connection may have replaced them (specs/buffered_read.pml).
   Task<Result<std::uint64_t>> Read(std::uint64_t offset, MutableByteView buffer);
-  // Waits until the writes that were added before this call are durable or have failed, or until
-  // one of them has been buffered for `max_age`.
-  Task<> Drain(std::optional<Duration> max_age = std::nullopt);
+  // Waits until the writes that were added before this call are durable or have failed, and then
+  // for FailureMarker::WaitForAttempt.
+  Task<> Drain();
   // Cancels each unfinished batch that has a write of a selected writer. It counts as failed.
-  void Discard(const Function<bool(const BufferedWriter&)>& is_selected);
+  void Discard(const WriterFilter& is_selected);
+  // The other processes whose writes that would cancel too.
+  std::set<pid_t> ListSharingProcesses(const WriterFilter& is_selected) const;
 
   bool is_empty() const { return batches_.empty(); }
   // Whether no unfinished write has a version, or is fetching one.
@@ -65,6 +71,9 @@ class WriteBehindBuffer {
   std::uint64_t GetEndOffset() const;
   // The unfinished writes are ordered after all truncates up to the result.
   Revision GetTruncateRevision() const;
+  // When buffered data last moved, or was added to an empty buffer.
+  TimePoint progress_time() const { return progress_time_; }
+  FailureMarker& failure_marker() { return failure_marker_; }
   std::uint64_t failure_count() const { return failure_count_; }
   const Status& last_failure() const { return last_failure_; }
 
@@ -79,7 +88,6 @@ class WriteBehindBuffer {
     std::uint64_t end_offset = 0;
     Revision truncate_revision = INT64_MAX;  // See GetTruncateRevision.
     SessionId session = 0;
-    TimePoint start_time;
     WriteVersions versions;
     std::set<BufferedWriter> writers;
     std::map<std::shared_ptr<const JobConnection>, PendingJobWrite> job_writes;
@@ -123,6 +131,7 @@ class WriteBehindBuffer {
   WriteBehindBudget& budget_;
   const Layout& layout_;
   EngineFilePtr file_;
+  TimePoint progress_time_ = TimePoint::min();
   // By number. The one with `open_number_`, if present, is still being filled.
   std::map<std::uint64_t, Batch> batches_;
   std::uint64_t open_number_ = 0;
@@ -133,6 +142,7 @@ class WriteBehindBuffer {
   std::size_t fetch_count_ = 0;
   std::uint64_t failure_count_ = 0;
   Status last_failure_;
+  FailureMarker failure_marker_;
   Timer submit_timer_;
   Condition batch_finished_;
   TaskScope releases_;

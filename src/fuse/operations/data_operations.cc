@@ -82,10 +82,10 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
     co_return true;
   }
   if (session == 0) co_return false;
-  if (call.staging) request.SetProgressTime({node.file, &node.file->progress_time});
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
   const EngineFilePtr file = FenceByProcess(request, call, node.file);
-  SF_CO_RETURN_IF_ERROR(co_await shard.link().WriteUnderLocks(session, file, std::move(extents)));
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().WriteUnderLocks(
+      session, file, std::move(extents), BufferAccess::kExclusive, &request.progress_time()));
   co_return true;
 }
 
@@ -119,18 +119,18 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
 Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, WriteCall call,
                            Shard* owner, bool uses_helpers) {
   const AssistedTransfer assistance(shard.link(), uses_helpers ? call.data.size() : 0);
-  if (call.staging) request.SetProgressTime({file, &file->progress_time});
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
-  const Status status =
-      co_await shard.link().engine().Write(FenceByProcess(request, call, file), std::move(extents),
-                                           shard.link().GetDeadline(), BufferAccess::kExclusive);
+  const Status status = co_await shard.link().engine().Write(
+      FenceByProcess(request, call, file), std::move(extents), shard.link().GetDeadline(),
+      BufferAccess::kExclusive, &request.progress_time());
   co_return co_await ContinueOn(*owner, shard, request, FinishWrite, std::move(call), status);
 }
 
 Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, ReadCall call) {
   if (!call.is_file_being_written) co_await AnnounceReadCall(shard, request, file, call.extent);
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
-  const Result<ByteView> data = co_await ReadData(shard.link(), file, call.extent, buffer.get());
+  const Result<ByteView> data =
+      co_await ReadData(shard.link(), file, call.extent, buffer.get(), &request.progress_time());
   SF_CO_RETURN_IF_ERROR(data);
   shard.mount().leased_blocks().StoreSuccessors(call.file, call.accessor.handle_id, {&shard, file},
                                                 call.extent);
@@ -189,11 +189,11 @@ Task<> DrainBeforeRead(FileNode& node, Extent extent) {
 }
 
 Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent extent,
-                                std::byte* buffer) {
+                                std::byte* buffer, TimePoint* progress_time) {
   std::vector<ReadExtent> extents = {{extent.offset, {buffer, extent.size}}};
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
                          co_await link.engine().Read(file, std::move(extents), link.GetDeadline(),
-                                                     BufferAccess::kExclusive));
+                                                     BufferAccess::kExclusive, progress_time));
   co_return ByteView(buffer, size);
 }
 
@@ -230,8 +230,8 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
   write.buffer = shard.mount().buffers().Acquire();
   co_await node.WriteBackStores(source);
   co_await DrainBeforeRead(node, source);
-  const Result<ByteView> data =
-      co_await ReadData(shard.link(), node.file, source, write.buffer.get());
+  const Result<ByteView> data = co_await ReadData(shard.link(), node.file, source,
+                                                  write.buffer.get(), &request.progress_time());
   SF_CO_RETURN_IF_ERROR(data);
   write.data = *data;
   write.clears_privileges = LacksFsetidCapability(request);
@@ -318,6 +318,7 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
   SF_CO_RETURN_IF_ERROR(co_await ChangeSize(shard, request, *node, handle_id,
                                             &ClientEngine::Truncate, size, request.caller().uid));
   node->last_known_size = size;
+  if (size == 0) node->write_behind.failure_marker().Cancel();
   permit.reset();
   if (!node->backing.NeedsSizeUpdates()) co_return Status();
   const Promise<Status> done = shard.RunDetached(TruncateBackingFile(shard, node, size, token));

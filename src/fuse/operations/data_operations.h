@@ -65,7 +65,7 @@ struct WriteCall {
 Task<> DrainBeforeRead(FileNode& node, Extent extent);
 // Returns the part of `buffer` that was filled.
 Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent extent,
-                                std::byte* buffer);
+                                std::byte* buffer, TimePoint* progress_time = nullptr);
 
 Task<Status> Read(Shard& shard, Request& request, ReadCall call);
 Task<Status> Write(Shard& shard, Request& request, WriteCall call);

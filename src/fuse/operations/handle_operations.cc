@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 
+#include "base/run_on_executor.h"
 #include "base/scope_exit.h"
 #include "fuse/callers/caller.h"
 #include "fuse/mount.h"
@@ -12,6 +13,7 @@
 #include "fuse/operations/orphan_operations.h"
 #include "fuse/operations/quota_operations.h"
 #include "mount_protocol/interrupting_signals.h"
+#include "mount_protocol/system_call.h"
 #include "protocol/migration_messages.h"
 
 namespace stripeflow::mount {
@@ -100,27 +102,53 @@ Handle& OpenFirstHandle(Shard& shard, const std::shared_ptr<FileNode>& node, con
   return handle;
 }
 
-// Once an interrupted close has returned, its process can be reaped and started again on another
-// mount. So its buffered writes must get no new version from then on (I6).
-Task<> DrainForClose(Request& request, const Handle& handle) {
+bool IsBeingKilled(pid_t thread_id) {
+  const std::optional<SignalSet> pending = ReadPendingSignals(thread_id);
+  return pending && pending->Contains(SIGKILL);
+}
+
+Task<bool> AreAllBeingKilled(Shard& shard, std::set<pid_t> process_ids) {
+  return RunOnExecutor(shard.loop(), shard.executor(), [process_ids = std::move(process_ids)] {
+    return std::ranges::all_of(process_ids, IsBeingKilled);
+  });
+}
+
+Task<Status> DrainBuffer(WriteBehindBuffer& buffer) {
+  co_await buffer.Drain();
+  co_return Status();
+}
+
+// Once a close has returned, its process can be reaped and started again on another mount. So its
+// buffered writes must get no new version from then on (I6), and an early return discards them.
+// Only a killed process returns early, if its writes are stalled and share no batch with those of a
+// process that is not.
+Task<Status> DrainForClose(Shard& shard, Request& request, const Handle& handle) {
   WriteBehindBuffer& buffer = handle.node->write_behind;
+  if (buffer.is_empty() && !buffer.failure_marker().pending_failure()) co_return Status();
+  const pid_t process_id = ReadProcessId(request.caller().pid);
+  const auto is_own = [&](const BufferedWriter& writer) {
+    return writer.handle_id == handle.id &&
+           (writer.process_id == process_id || writer.process_id == 0 || process_id == 0);
+  };
   bool is_drained = false;
-  const ScopeExit discard_if_interrupted([&] {
+  const ScopeExit discard_unless_drained([&] {
     if (is_drained) return;
-    const pid_t process_id = ReadProcessId(request.caller().pid);
     const std::uint64_t failure_count = buffer.failure_count();
-    buffer.Discard([&](const BufferedWriter& writer) {
-      return writer.handle_id == handle.id &&
-             (writer.process_id == process_id || writer.process_id == 0 || process_id == 0);
-    });
+    buffer.Discard(is_own);
     if (buffer.failure_count() != failure_count) request.RecordDroppedWrites();
   });
-  // A killed process loses only writes that are stalled.
   request.SetInterruptPolicy(InterruptPolicy::kNever);
-  co_await buffer.Drain(/*max_age=*/kInterruptDelay);
+  RunningTask<Status> drain(shard.loop(), DrainBuffer(buffer));
+  while (true) {
+    is_drained = co_await drain.WaitUntil(shard.loop().Now() + kInterruptPollInterval);
+    if (is_drained) break;
+    const bool is_stalled = shard.loop().Now() - buffer.progress_time() >= kInterruptDelay;
+    if (!is_stalled || !IsBeingKilled(request.caller().pid)) continue;
+    const bool may_discard = co_await AreAllBeingKilled(shard, buffer.ListSharingProcesses(is_own));
+    if (may_discard) co_return Status(EINTR, "interrupted");
+  }
   request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
-  co_await buffer.Drain();
-  is_drained = true;
+  co_return Status();
 }
 
 Task<Status> WriteBackAndUnlock(Shard& shard, std::shared_ptr<FileNode> node,
@@ -139,6 +167,8 @@ Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::ui
   co_await node->mapped_pages.SecureStores();
   if (node->open_count == 0) co_await node->appender.ReleaseLock();
   for (Orphan& orphan : orphans) AdoptOrphan(shard, node->id, std::move(orphan));
+  // The node must not be evicted before that.
+  co_await node->write_behind.failure_marker().WaitUntilStored();
   co_return Status();
 }
 
@@ -282,7 +312,7 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
     unlock = shard.RunDetached(WriteBackAndUnlock(shard, node, owner));
   }
   if (handle.can_write()) {
-    co_await DrainForClose(request, handle);
+    SF_CO_RETURN_IF_ERROR(co_await DrainForClose(shard, request, handle));
     co_await node->WriteBackStores({});
     co_await shard.link().engine().WaitForWatchers(node->id);
   }

@@ -12,6 +12,7 @@
 #include "fuse/operations/orphan_operations.h"
 #include "fuse/operations/quota_operations.h"
 #include "mount_protocol/removal_ioctl.h"
+#include "protocol/extended_attribute_messages.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -134,6 +135,44 @@ Task<Status> SendRemoval(Shard& shard, RemoveRequest remove) {
   co_return (co_await RemoveName(shard, removal, remove, /*is_prepared=*/false)).status();
 }
 
+// The metadata service refuses a new name for a file whose buffered write has failed, so it must
+// know the outcome of each.
+Task<Status> SettleBufferedWrites(Shard& shard, Request& request, FileId id) {
+  const std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (!node) co_return Status();
+  ForbidInterruption(request);
+  co_await node->write_behind.Drain();
+  const std::optional<Status>& failure = node->write_behind.failure_marker().pending_failure();
+  co_return failure ? MakeFailedWriteError(id, failure->message()) : Status();
+}
+
+Task<Status> SendRename(Shard& shard, Request& request, RenameRequest rename, bool is_prepared) {
+  for (const FileId id : {rename.source.base, rename.target.base})
+    shard.mount().hints().ForgetDirectory(id);
+  ForbidInterruption(request);
+  const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, rename.target);
+  const ScopeExit mark_outdated([&] {
+    shard.prepared_opens().MarkOutdated(rename.source);
+    shard.prepared_opens().MarkOutdated(rename.target);
+  });
+  SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
+                         co_await RemoveName(shard, *removal, rename, is_prepared));
+  if (request.caller().pid == 0) {
+    shard.mount().hints().aliases().RecordHiddenRename(rename.target, shard.loop().Now());
+  }
+  shard.mount().kernel_directories().RecordRename(rename.source, rename.target, removed_id);
+  ReplyToRemoval(shard, request, removal, removed_id);
+  co_return Status();
+}
+
+// Runs on the shard of `source_id`.
+Task<Status> SettleAndRename(Shard& shard, Request& request, FileId source_id, RenameRequest rename,
+                             bool is_prepared) {
+  SF_CO_RETURN_IF_ERROR(co_await SettleBufferedWrites(shard, request, source_id));
+  co_return co_await ContinueOn(shard.mount().GetNamespaceShard(), shard, request, SendRename,
+                                std::move(rename), is_prepared);
+}
+
 }  // namespace
 
 CreateRequest MakeCreateRequest(const Shard& shard, PathReference path, FileType type, mode_t mode,
@@ -184,6 +223,7 @@ Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path)
   if (shard.mount().hints().aliases().RecordUse(id)) {
     co_return MakeError(ESTALE, "the source of the link was renamed by another mount");
   }
+  SF_CO_RETURN_IF_ERROR(co_await SettleBufferedWrites(shard, request, id));
   shard.mount().hints().ForgetDirectory(path.base);
   shard.mount().hints().ForgetLookup(request.caller().pid);
   ForbidInterruption(request);
@@ -271,7 +311,6 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return MakeError(EINVAL, "rename flags={:#x} are not supported", flags);
   }
-  for (const FileId id : {source.base, target.base}) shard.mount().hints().ForgetDirectory(id);
   // If the kernel's last successful lookup was of the source, it has found no target.
   const EntryVersion source_version =
       shard.mount().hints().TakeLookup(request.caller().pid, source).value_or(EntryVersion());
@@ -283,20 +322,16 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .expected_source = prepared ? prepared->source : source_version,
                              .expected_target = prepared ? prepared->target : EntryVersion(),
                              .caller = DescribeCaller(request.caller())};
-  ForbidInterruption(request);
-  const auto removal = shard.mount().removals().BeginRemoval(request.caller().pid, rename.target);
-  const ScopeExit mark_outdated([&] {
-    shard.prepared_opens().MarkOutdated(rename.source);
-    shard.prepared_opens().MarkOutdated(rename.target);
-  });
-  SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
-                         co_await RemoveName(shard, *removal, rename, prepared.has_value()));
-  if (request.caller().pid == 0) {
-    shard.mount().hints().aliases().RecordHiddenRename(rename.target, shard.loop().Now());
+  if (!WriteBehindBudget::IsUsed() && !FailureMarker::HasPendingFailures())
+    co_return co_await SendRename(shard, request, rename, prepared.has_value());
+  FileId source_id = rename.expected_source.file;
+  if (source_id == 0) {
+    ForbidInterruption(request);
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpPath(rename.source));
+    source_id = info.id;
   }
-  shard.mount().kernel_directories().RecordRename(rename.source, rename.target, removed_id);
-  ReplyToRemoval(shard, request, removal, removed_id);
-  co_return Status();
+  co_return co_await ContinueOn(shard.mount().GetShard(source_id), shard, request, SettleAndRename,
+                                source_id, rename, prepared.has_value());
 }
 
 }  // namespace stripeflow::mount

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "meta/locks/session_check.h"
+#include "meta/namespace/extended_attributes.h"
 #include "meta/namespace/file_queries.h"
 #include "meta/namespace/hard_links.h"
 #include "meta/namespace/migration_manager.h"
@@ -160,6 +161,7 @@ Task<Result<FileInfo>> DirectoryTree::Link(Operation& operation, const LinkReque
   if (file.other_link_count + 1 >= kMaxLinkCount) {
     co_return MakeError(EMLINK, "file={} has the maximum link_count={}", file.id, kMaxLinkCount);
   }
+  SF_CO_RETURN_IF_ERROR(co_await CheckNoFailedWrite(operation, file));
   AddLink(operation, file, resolved);
   LinkFile(operation, file, resolved);
   co_return file;
@@ -341,6 +343,7 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
     }
     SF_CO_RETURN_IF_ERROR(co_await CheckNoCycle(operation, request, file.id, target.parent));
   }
+  SF_CO_RETURN_IF_ERROR(co_await CheckNoFailedWrite(operation, file));
   RemoveReply reply;
   if (target.id != 0) {
     SF_CO_ASSIGN_OR_RETURN(reply, co_await UnlinkFile(operation, request.target, target, replaced,

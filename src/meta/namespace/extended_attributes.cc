@@ -22,6 +22,10 @@ Task<Result<ExtendedAttributes>> ReadUserAttributes(Operation& operation, FileId
   co_return std::move(stored.value);
 }
 
+bool IsFailedWrite(const ExtendedAttribute& attribute) {
+  return attribute.name == kFailedWriteAttributeName;
+}
+
 std::size_t MeasureSize(const ExtendedAttributes& attributes) {
   std::size_t size = 0;
   for (const auto& [name, value] : attributes)
@@ -140,6 +144,24 @@ Task<Result<FileInfo>> SetExtendedAttribute(Operation& operation,
   // Even without a change, the new version refuses delayed requests.
   operation.Write(kFiles.GetKey(file.id), file);
   co_return file;
+}
+
+Task<Status> CheckNoFailedWrite(Operation& operation, const FileInfo& file) {
+  if (file.user_attribute_version == 0 || file.type != FileType::kRegular) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const ExtendedAttributes attributes,
+                         co_await ReadUserAttributes(operation, file.id));
+  const auto found = std::ranges::find_if(attributes, IsFailedWrite);
+  co_return found != attributes.end() ? MakeFailedWriteError(file.id, found->value) : Status();
+}
+
+Task<Status> ClearFailedWrite(Operation& operation, FileInfo& file) {
+  if (file.user_attribute_version == 0) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(ExtendedAttributes attributes,
+                         co_await ReadUserAttributes(operation, file.id));
+  if (std::erase_if(attributes, IsFailedWrite) == 0) co_return Status();
+  ++file.user_attribute_version;
+  operation.Write(kUserAttributes.GetKey(file.id), attributes);
+  co_return Status();
 }
 
 Task<Status> CopyExtendedAttributes(Operation& operation, const FileInfo& original,

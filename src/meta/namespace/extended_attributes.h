@@ -14,6 +14,10 @@ Task<Result<FileInfo>> SetExtendedAttribute(Operation& operation,
                                             const SetExtendedAttributeRequest& request,
                                             const Clock& clock, SpaceLimiter& space,
                                             std::uint64_t generation);
+// Returns EIO if `file` has kFailedWriteAttributeName.
+Task<Status> CheckNoFailedWrite(Operation& operation, const FileInfo& file);
+// Removes that attribute, if any. The caller must write the record of `file`.
+Task<Status> ClearFailedWrite(Operation& operation, FileInfo& file);
 // Replaces those of `copy`, whose record the caller must write.
 Task<Status> CopyExtendedAttributes(Operation& operation, const FileInfo& original, FileInfo& copy);
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "meta/locks/session_check.h"
+#include "meta/namespace/extended_attributes.h"
 #include "meta/namespace/file_queries.h"
 #include "meta/namespace/path_resolver.h"
 #include "protocol/permissions.h"
@@ -119,6 +120,7 @@ Task<Result<TruncateReply>> FileAttributes::CommitTruncate(Operation& operation,
   file.modification_time_ns = file.change_time_ns =
       std::max(request.call_time_ns, file.change_time_ns + 1);
   file.superseded_write_time_ns = 0;
+  if (request.size == 0) SF_CO_RETURN_IF_ERROR(co_await ClearFailedWrite(operation, file));
   operation.Write(kFiles.GetKey(file.id), file);
   events_.Append(operation, {file.id, file.layout.servers, std::move(truncate)});
   co_return TruncateReply{true, file.last_truncate, fence_revision};

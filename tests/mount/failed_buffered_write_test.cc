@@ -1,0 +1,60 @@
+// Many programs ignore the result of close, so a file whose buffered write has failed gets no new
+// name.
+
+#include <sys/xattr.h>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+int TryRename(const std::string& source, const std::string& target) {
+  return GetErrno(::rename(source.c_str(), target.c_str()));
+}
+
+// The disks are full at the start.
+class FailedBufferedWriteTest : public MountFixture {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "1", "--redundancy", "none", "--capacity", "64MiB"};
+  }
+  Arguments GetMountArguments() const override { return {"--write-behind"}; }
+
+  // Returns the descriptor of a buffered write that will fail.
+  FileDescriptor StartFailingWrite() {
+    WriteWholeFile(GetPath("state"), "old");
+    const FileDescriptor filler = OpenFile(GetSecondPath("filler"));
+    const std::string text = GenerateText(kMiB, 1);
+    for (off_t offset = 0; TryWriteAt(filler, offset, text) == 0;) offset += kMiB;
+    FileDescriptor file = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
+    for (off_t index = 0; index < 3; ++index) TryWriteAt(file, index * kMiB, text);
+    return file;
+  }
+};
+
+TEST_F(FailedBufferedWriteTest, NoMountRenamesOrLinksTheFileUntilItIsEmptied) {
+  ASSERT_EQ(GetErrno(::close(StartFailingWrite().Release())), ENOSPC);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
+  EXPECT_EQ(GetErrno(::link(GetPath("partial").c_str(), GetPath("link").c_str())), EIO);
+  ASSERT_EQ(::unlink(GetPath("filler").c_str()), 0);
+  ASSERT_EQ(::truncate(GetPath("partial").c_str(), 3), 0);
+  EXPECT_EQ(TryRename(GetPath("partial"), GetPath("state")), EIO);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("state")), "old");
+
+  WriteWholeFile(GetSecondPath("partial"), "new");
+  EXPECT_EQ(TryRename(GetPath("partial"), GetPath("state")), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("state")), "new");
+}
+
+TEST_F(FailedBufferedWriteTest, ARenameBeforeTheCloseWaitsForTheOutcome) {
+  const FileDescriptor file = StartFailingWrite();
+  EXPECT_EQ(TryRename(GetPath("partial"), GetPath("state")), EIO);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("state")), "old");
+
+  ASSERT_EQ(::removexattr(GetSecondPath("partial").c_str(), "user.stripeflow.failed_write"), 0);
+  EXPECT_EQ(TryRename(GetPath("partial"), GetPath("damaged")), 0);
+}
+
+}  // namespace
+}  // namespace stripeflow::test
