@@ -8,13 +8,13 @@
 #include <cstdio>
 #include <future>
 #include <mutex>
-#include <span>
 #include <thread>
 
 #include "base/text_file.h"
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
-#include "mount/support/mount_fixture.h"
+#include "mount/support/mapped_file_fixture.h"
+#include "mount_protocol/interrupting_signals.h"
 #include "protocol/data_messages.h"
 
 namespace stripeflow::test {
@@ -25,27 +25,6 @@ constexpr bool kIsPreloaded = true;
 #else
 constexpr bool kIsPreloaded = false;
 #endif
-
-class SharedMapping {
- public:
-  SharedMapping(const FileDescriptor& file, std::size_t size, int protection)
-      : bytes_(static_cast<char*>(::mmap(nullptr, size, protection, MAP_SHARED, file.get(), 0)),
-               size) {
-    if (bytes_.data() == MAP_FAILED)
-      throw std::system_error(errno, std::generic_category(), "mmap");
-  }
-  SharedMapping(const SharedMapping&) = delete;
-  SharedMapping& operator=(const SharedMapping&) = delete;
-  ~SharedMapping() { ::munmap(bytes_.data(), bytes_.size()); }
-
-  std::string_view GetText() const { return {bytes_.data(), bytes_.size()}; }
-  char* data() { return bytes_.data(); }
-  void Store(std::size_t offset, std::string_view text) { text.copy(&bytes_[offset], text.size()); }
-  int Synchronize() { return GetErrno(::msync(bytes_.data(), bytes_.size(), MS_SYNC)); }
-
- private:
-  std::span<char> bytes_;
-};
 
 using MappingTest = MountFixture;
 
@@ -128,29 +107,6 @@ std::string ReadNewMapping(const FileDescriptor& file, std::size_t size) {
   ::munmap(mapping, size);
   return ReadAt(copy, 0, size);
 }
-
-std::jthread RunRepeatedly(const std::function<void()>& function) {
-  return std::jthread([function](const std::stop_token& stop) {
-    while (!stop.stop_requested()) function();
-  });
-}
-
-// `file_` and `other_` are one empty file, on the first and the second mount.
-class MappedFileTest : public MountFixture {
- protected:
-  static constexpr int kReadWrite = PROT_READ | PROT_WRITE;
-
-  void SetUp() override {
-    if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
-    MountFixture::SetUp();
-    if (IsSkipped()) return;
-    file_ = OpenFile(GetPath("file"));
-    other_ = OpenFile(GetSecondPath("file"));
-  }
-
-  FileDescriptor file_;
-  FileDescriptor other_;
-};
 
 TEST_F(MappedFileTest, AFileWithADirtyLastPageGrowsDuringSizeQueries) {
   const std::jthread queries = RunRepeatedly([&] { GetAttributes(file_); });
@@ -1168,6 +1124,29 @@ TEST_F(PausedServerMappingTest, AKilledProcessDoesNotWaitForWriteBack) {
   ::kill(child.pid(), SIGKILL);
   ExpectKnownFailure(child.Wait(2s), /*failure=*/-1, /*success=*/128 + SIGKILL);
   cluster().Resume(server);
+}
+
+TEST_F(PausedServerMappingTest, AHandledSignalDoesNotFailACopyFromAMapping) {
+  WriteWholeFile(GetPath("file"), GenerateText(kUnitSize, 1));
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  const ProcessName server = FindHome("file", 0);
+  cluster().Pause(server);
+  ChildProcess reader([&] {
+    std::signal(SIGTERM, [](int /*signal*/) {});
+    void* mapping = ::mmap(nullptr, kUnitSize, PROT_READ, MAP_PRIVATE, file.get(), 0);
+    // The kernel would repeat a failed read-ahead.
+    ::madvise(mapping, kUnitSize, MADV_RANDOM);
+    const int copy = ::memfd_create("copy", 0);
+    ::raise(SIGSTOP);
+    return GetErrno(::write(copy, mapping, 1));
+  });
+  WaitUntilStopped(reader.pid());
+  ::kill(reader.pid(), SIGCONT);
+  EXPECT_EQ(reader.Wait(500ms), -1);
+  ::kill(reader.pid(), SIGTERM);
+  EXPECT_EQ(reader.Wait(kInterruptDelay + 1s), -1);
+  cluster().Resume(server);
+  EXPECT_EQ(reader.Wait(), 0);
 }
 
 TEST_F(MappingTest, AForcedUnmountEndsAFaultOnAPausedMount) {

@@ -137,15 +137,16 @@ bool KernelInode::RaiseSize(std::uint64_t size) const {
   return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size) == EFAULT;
 }
 
-bool KernelInode::StoreChanges(const std::vector<WriteExtent>& changes,
-                               WriteExtent old_bytes) const {
+bool KernelInode::StoreChanges(const std::vector<WriteExtent>& changes, WriteExtent old_bytes,
+                               const std::function<bool(std::size_t)>& begin_store) const {
   // One thread compares and notifies: a program's store is lost if it falls between the two.
   const auto store_changes = [&, device = connection_.cloned_descriptor](int descriptor) {
     ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
-    for (const auto& [offset, data] : changes) {
+    for (std::size_t change_index = 0; change_index < changes.size(); ++change_index) {
+      const auto& [offset, data] = changes[change_index];
       const auto cached = ReadCachedBytes(descriptor, {offset, data.size()});
       if (!cached.ok()) return false;
-      if (!*cached) continue;
+      if (!*cached || !begin_store(change_index)) continue;
       const ByteVector& bytes = **cached;
       const auto is_unchanged = [&, start = offset - old_bytes.offset](std::size_t index) {
         return index >= bytes.size() || bytes[index] == old_bytes.data[start + index];

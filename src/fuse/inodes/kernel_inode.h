@@ -65,8 +65,10 @@ class KernelInode {
   bool RaiseSize(std::uint64_t size) const;
   // Copies `changes`, each within a page, into the cached pages of a backing inode, which stay
   // mapped and do not become dirty. It leaves out the bytes that differ from `old_bytes`, since a
-  // program has stored those. It can raise the size to the end of a change.
-  bool StoreChanges(const std::vector<WriteExtent>& changes, WriteExtent old_bytes) const;
+  // program has stored those. It can raise the size to the end of a change. `begin_store` gets the
+  // index of each change after that comparison, and cancels it by returning false.
+  bool StoreChanges(const std::vector<WriteExtent>& changes, WriteExtent old_bytes,
+                    const std::function<bool(std::size_t)>& begin_store) const;
 
   // The next five make system calls on the file, through the hidden directory. After a lazy
   // unmount, they need a descriptor of `opener_thread_id`.

@@ -59,15 +59,17 @@ void MappedPages::RecordRead(std::uint64_t offset, MutableByteView pages, std::u
   registry_ = &registry;
   if (!registration_) registration_ = registry.RegisterMount();
   EvictCopies(pages.size());
-  // A running store may reach the new pages. Later changes wait for it, and are then applied.
-  ApplyRunningChanges(offset, pages.first(size), /*defers_stores=*/false);
   node_.page_copies.RecordRead(offset, pages);
   if (size != 0 && size < pages.size()) copied_end_ = 0;  // The last page is new.
   copied_end_ = std::max(copied_end_, std::min(offset + size, node_.backing.kernel_size().size()));
   for (const auto& update : updates_) {
     if (!DoOverlap(update->extent, {offset, pages.size()})) continue;
-    update->read_extents.push_back({offset, pages.size()});
-    node_.page_copies.RecordUpdate(update->changes);
+    // Later changes of the file wait for this one, and are then applied.
+    if (const std::optional<WriteExtent> change = update->RecordRead({offset, pages.size()})) {
+      ApplyChange(*change, offset, pages.first(size));
+      node_.page_copies.RecordUpdate({*change});
+    }
+    update->ApplyDeferredStores(offset, pages.first(size));
   }
 }
 
@@ -107,6 +109,8 @@ Task<Status> MappedPages::WritePages(KernelPages::Transfer& transfer,
   if (!data) {
     SF_CO_ASSIGN_OR_RETURN(kernel_bytes, co_await ReadKernelBytes(extent));
     data = kernel_bytes;
+  } else {
+    for (const auto& update : updates_) update->ClearDeferredStores(extent);
   }
   const WriteExtent pages{extent.offset, *data};
   SF_CO_RETURN_IF_ERROR(co_await RecreateCopies(pages));
@@ -131,43 +135,44 @@ Task<std::optional<PageMap>> MappedPages::ReadKernelPages(Extent extent) {
 
 // Requires `copy_lock_`, so that no store begins.
 Task<Result<ByteVector>> MappedPages::ReadKernelBytes(Extent extent) {
-  const auto count_running_stores = [&] {
-    return std::ranges::count_if(updates_, [&](const auto& update) {
-      return !update->changes.empty() && DoOverlap(update->extent, extent);
-    });
-  };
+  std::vector<std::pair<std::shared_ptr<PageUpdate>, std::size_t>> ended_counts;
   std::optional<PageMap> pages;
   // A store that has ended meanwhile may have followed the read.
-  for (std::ptrdiff_t count = -1; count != count_running_stores();) {
-    count = count_running_stores();
+  do {
+    ended_counts.clear();
+    for (const auto& update : updates_) {
+      if (update->is_storing() && DoOverlap(update->extent, extent))
+        ended_counts.emplace_back(update, update->CountEndedStores());
+    }
     pages = co_await ReadKernelPages(extent);
-  }
+  } while (std::ranges::any_of(ended_counts,
+                               [](const auto& entry) { return !entry.first->is_storing(); }));
+  if (!pages) co_return MakeError(EIO, "cannot read the mapped pages at offset={}", extent.offset);
   ByteVector bytes;
   for (std::uint64_t offset = extent.offset;
        offset < extent.end() && offset == extent.offset + bytes.size(); offset += kPageSize) {
-    if (!pages || !pages->contains(offset))
-      co_return MakeError(EIO, "cannot read the mapped page at offset={} from the kernel", offset);
+    if (!pages->contains(offset)) {
+      SF_CO_ASSIGN_OR_RETURN((*pages)[offset], RecreateDroppedPage(offset));
+    }
     bytes.insert(bytes.end(), pages->at(offset).begin(), pages->at(offset).end());
   }
-  ApplyRunningChanges(extent.offset, bytes, /*defers_stores=*/true);
+  for (const auto& update : updates_) update->ClearDeferredStores(extent);
+  for (const auto& [update, ended_count] : ended_counts)
+    update->DeferStores(extent.offset, bytes, ended_count);
   co_return bytes;
 }
 
-void MappedPages::ApplyRunningChanges(std::uint64_t offset, MutableByteView bytes,
-                                      bool defers_stores) {
-  for (const auto& update : updates_) {
-    if (!DoOverlap(update->extent, {offset, bytes.size()})) continue;
-    for (const WriteExtent& change : update->changes) {
-      const std::uint64_t start = std::max(offset, change.offset);
-      const std::uint64_t end = std::min(offset + bytes.size(), client::GetEnd(change));
-      if (start >= end) continue;
-      const ByteView source = change.data.subspan(start - change.offset, end - start);
-      const MutableByteView target = bytes.subspan(start - offset, end - start);
-      if (defers_stores && !std::ranges::equal(source, target))
-        update->deferred_offsets.insert(start - start % kPageSize);
-      std::ranges::copy(source, target.begin());
-    }
-  }
+// The kernel writes a page back before it drops it, so the copy lacks only the deferred stores.
+Result<ByteVector> MappedPages::RecreateDroppedPage(std::uint64_t offset) {
+  const auto update = std::ranges::find_if(updates_, [offset](const auto& other) {
+    return std::ranges::binary_search(other->ListDeferredPages(), offset) && !other->is_storing();
+  });
+  std::optional<ByteVector> page = node_.page_copies.GetBytes({offset, kPageSize});
+  if (update == updates_.end() || !page)
+    return MakeError(EIO, "the kernel lacks the mapped page at offset={}", offset);
+  (*update)->ApplyDeferredStores(offset, *page);
+  (*update)->is_discarded = true;
+  return std::move(*page);
 }
 
 Task<Status> MappedPages::RecreateCopies(WriteExtent pages) {
@@ -196,7 +201,7 @@ Task<Status> MappedPages::RecreateCopies(WriteExtent pages) {
 Task<> MappedPages::WaitForDeferredStores(Extent extent) {
   const std::vector updates(updates_.begin(), updates_.end());
   for (const auto& update : updates) {
-    while (!update->deferred_offsets.empty() && DoOverlap(update->extent, ResolveOpenEnd(extent)))
+    while (update->has_deferred_pages() && DoOverlap(update->extent, ResolveOpenEnd(extent)))
       co_await state_changed_.Wait();
   }
 }
@@ -291,39 +296,48 @@ Task<> MappedPages::RunUpdate(Extent extent) {
 }
 
 Task<MappedPages::Outcome> MappedPages::TryUpdate(Extent extent) {
-  const auto update = std::make_shared<Update>(Update{extent});
+  const auto update = std::make_shared<PageUpdate>(extent);
   const ScopeExit end_update([&, entry = updates_.insert(updates_.end(), update)] {
-    update->deferred_offsets.clear();
+    update->EndStores();
+    update->ClearDeferredPages();
     updates_.erase(entry);
     state_changed_.NotifyAll();
   });
   const Outcome outcome = co_await ComputeChanges(*update);
-  if (update->changes.empty()) co_return outcome;
+  if (!update->is_storing()) co_return outcome;
   const auto store = [inode = node_.backing.GetInode(), update] {
-    return inode.StoreChanges(update->changes, {update->extent.offset, update->old_bytes});
+    return inode.StoreChanges(update->changes(), {update->extent.offset, update->old_bytes},
+                              [&update](std::size_t index) { return update->BeginStore(index); });
   };
   const bool is_stored = co_await RunOnExecutor(link_.loop(), executor_, store);
-  const std::uint64_t end = client::GetEnd(update->changes.back());
-  update->changes.clear();
+  update->EndStores();
   // A store caches a page that the kernel has just evicted.
   node_.pages.RecordRead();
   node_.backing.pages().RecordRead();
-  const bool is_current = is_stored && !update->is_discarded;
   KernelSize& kernel_size = node_.backing.kernel_size();
   // The store may have undone a concurrent truncate of the inode.
-  const bool is_truncated = end > kernel_size.size();
-  for (const std::uint64_t offset : update->deferred_offsets) {
+  const bool is_truncated = client::GetEnd(update->changes().back()) > kernel_size.size();
+  co_await WriteDeferredPages(*update);
+  const bool is_current = is_stored && !update->is_discarded && !is_truncated;
+  if (is_truncated) co_await kernel_size.RefreshAttributes();
+  co_return is_current ? Outcome::kUpdated : Outcome::kFailed;
+}
+
+Task<> MappedPages::WriteDeferredPages(PageUpdate& update) {
+  const std::vector<std::uint64_t> offsets = update.ListDeferredPages();
+  for (const std::uint64_t offset : offsets) {
     const auto transfer =
         std::make_shared<KernelPages::Transfer>(KernelPages::Transfer{{offset, kPageSize}});
     const auto end_transfer = node_.pages.BeginTransfer(transfer);
     const Status status = co_await WritePages(*transfer, std::nullopt);
     if (!status.ok()) node_.RecordStoreFailure(status);
+    // The kernel does not know of this write, so it may have dropped the page meanwhile.
+    for (const KernelPages::TransferPtr& other : node_.pages.ListTransfers(transfer->extent))
+      other->is_outdated |= node_.pages.IsBackingRead(*other);
   }
-  if (is_truncated) co_await kernel_size.RefreshAttributes();
-  co_return is_current && !is_truncated ? Outcome::kUpdated : Outcome::kFailed;
 }
 
-Task<MappedPages::Outcome> MappedPages::ComputeChanges(Update& update) {
+Task<MappedPages::Outcome> MappedPages::ComputeChanges(PageUpdate& update) {
   PageCopies& copies = node_.page_copies;
   const KernelSize& kernel_size = node_.backing.kernel_size();
   const auto limit_to_inode = [&](Extent range) {
@@ -348,10 +362,8 @@ Task<MappedPages::Outcome> MappedPages::ComputeChanges(Update& update) {
   std::vector<WriteExtent> changes;
   for (const std::uint64_t offset : copies.ListPages(extent)) {
     const Extent page{offset, kPageSize};
-    const auto overlaps = [page](Extent other) { return DoOverlap(page, other); };
     // Such a read has begun, or is repeated, after the change.
-    if (node_.pages.HasBackingRead(page) || std::ranges::any_of(update.read_extents, overlaps))
-      continue;
+    if (node_.pages.HasBackingRead(page) || update.HasRead(page)) continue;
     const ByteView bytes = GetPage(update.file_bytes, offset - extent.offset);
     if (is_evicted(offset)) {
       if (!kernel_pages->contains(offset)) continue;
@@ -362,8 +374,8 @@ Task<MappedPages::Outcome> MappedPages::ComputeChanges(Update& update) {
     std::ranges::copy(*copies.GetBytes(page), &update.old_bytes[offset - extent.offset]);
     std::ranges::copy(copies.FindChanges(offset, bytes), std::back_inserter(changes));
   }
-  update.changes = std::move(changes);
-  copies.RecordUpdate(update.changes);
+  copies.RecordUpdate(changes);
+  update.BeginStores(std::move(changes));
   copied_end_ = std::max(copied_end_, extent.end());
   co_return Outcome::kUpdated;
 }
@@ -404,7 +416,7 @@ Task<std::shared_ptr<const void>> MappedPages::BeginDiscard(Extent extent) {
   });
   const auto is_storing = [extent](const auto& update) {
     return DoOverlap(update->extent, extent) &&
-           (!update->changes.empty() || !update->deferred_offsets.empty());
+           (update->is_storing() || update->has_deferred_pages());
   };
   const auto mark_updates = [&](bool marks_storing) {
     for (const auto& update : updates_)

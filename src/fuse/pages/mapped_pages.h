@@ -2,13 +2,13 @@
 
 #include <list>
 #include <optional>
-#include <set>
 
 #include "fuse/cluster_link.h"
 #include "fuse/pages/kernel_pages.h"
 #include "fuse/pages/mapping_registry.h"
 #include "fuse/pages/page_drops.h"
 #include "fuse/pages/page_fence.h"
+#include "fuse/pages/page_update.h"
 #include "fuse/pages/range_lock.h"
 #include "fuse/pages/store_blocker.h"
 
@@ -61,35 +61,25 @@ class MappedPages final : public KernelPages::Updater {
   std::shared_ptr<const void> BeginPageLoss() override;
 
  private:
-  // One attempt to give consecutive pages the file's bytes.
-  struct Update {
-    Extent extent;
-    ByteVector file_bytes;
-    ByteVector old_bytes;              // The copies of the changed pages before the update.
-    std::vector<WriteExtent> changes;  // Each within a page, while the kernel stores them.
-    std::vector<Extent> read_extents;  // Pages that the kernel has read again since the start.
-    std::set<std::uint64_t> deferred_offsets;  // Of pages whose write-back has left out `changes`.
-    bool is_discarded = false;                 // A discard has begun before the end of the stores.
-  };
   enum class Outcome : std::uint8_t { kUpdated, kDiscarded, kFailed };
 
   Promise<bool> StartUpdate(Extent extent, std::optional<ServerId> home);
   Task<> RunUpdates(Extent extent, std::optional<ServerId> home, Promise<bool> done);
   Task<> RunUpdate(Extent extent);
   Task<Outcome> TryUpdate(Extent extent);
-  // Sets the `changes` of `update`, and applies them to the copies.
-  Task<Outcome> ComputeChanges(Update& update);
+  // Begins the stores of `update`, and applies them to the copies.
+  Task<Outcome> ComputeChanges(PageUpdate& update);
+  Task<> WriteDeferredPages(PageUpdate& update);
   Task<> UpdateAfterFence(Extent extent);
   Task<> CompleteExtensions();
 
   // Without `data`, it takes the bytes from the kernel.
   Task<Status> WritePages(KernelPages::Transfer& transfer, std::optional<ByteView> data);
   Task<Result<ByteVector>> ReadKernelBytes(Extent extent);
+  // Returns the bytes that the page at `offset` had when the kernel dropped it.
+  Result<ByteVector> RecreateDroppedPage(std::uint64_t offset);
   Task<std::optional<PageMap>> ReadKernelPages(Extent extent);
   Task<Status> RecreateCopies(WriteExtent pages);
-  // Gives `bytes` the changes that updates are storing. If `defers_stores`, those that differed are
-  // checked again afterwards.
-  void ApplyRunningChanges(std::uint64_t offset, MutableByteView bytes, bool defers_stores);
   void EvictCopies(std::size_t added_size);
   void RecordPageLoss();
 
@@ -111,7 +101,7 @@ class MappedPages final : public KernelPages::Updater {
   // Held from a comparison with the copies until they are current. The kernel locks a page while it
   // waits for its write-back, so no holder may store into one.
   RangeLock copy_lock_;
-  std::list<std::shared_ptr<Update>> updates_;
+  std::list<std::shared_ptr<PageUpdate>> updates_;
   std::list<Extent> discards_;
   Condition state_changed_;
   PageFence fence_;

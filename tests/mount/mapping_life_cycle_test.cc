@@ -1,0 +1,177 @@
+#include <sys/file.h>
+
+#include <future>
+#include <random>
+
+#include "mount/support/mapped_file_fixture.h"
+#include "protocol/layout.h"
+
+// Mapped pages across truncates and locks of two mounts. See specs/page_life_cycle.pml.
+namespace stripeflow::test {
+namespace {
+
+constexpr std::size_t kPageSize = 4096;
+
+// The update for the other mount's write compares the file with the copy from before the truncate.
+// With alternating bytes it has thousands of changes, so the stores overtake it.
+TEST_F(MappedFileTest, StoresOfTheBytesFromBeforeATruncateAreKept) {
+  std::string text(kPageSize - 1, '\0');
+  for (std::size_t index = 0; index < text.size(); index += 2) text[index] = 's';
+  SharedMapping mapping(file_, 4 * kPageSize, kReadWrite);
+  for (int round = 0; round < 16; ++round) {
+    ASSERT_EQ(::ftruncate(file_.get(), 100), 0);
+    ASSERT_EQ(::ftruncate(file_.get(), 4 * kPageSize), 0);
+    constexpr off_t kLastOffset = 3 * kPageSize - 1;
+    auto write = std::async(std::launch::async, [&] { WriteAt(other_, kLastOffset, "w"); });
+    while (ReadAt(other_, kLastOffset, 1) != "w" && write.wait_for(0s) != std::future_status::ready)
+      continue;
+    std::this_thread::sleep_for(round % 4 * 1ms);
+    mapping.Store(2 * kPageSize, text);
+    ASSERT_EQ(mapping.Synchronize(), 0);
+    write.get();
+    ASSERT_TRUE(ReadAt(other_, 2 * kPageSize, kPageSize) == text + "w") << "round=" << round;
+    ASSERT_TRUE(mapping.GetText().substr(2 * kPageSize, kPageSize) == text + "w");
+  }
+}
+
+TEST_F(MappedFileTest, NoWriteBackUndoesAnotherMountsConcurrentTruncate) {
+  for (int round = 0; round < 24; ++round) {
+    ASSERT_EQ(::ftruncate(file_.get(), kMiB), 0);
+    std::optional<SharedMapping> mapping(std::in_place, file_, kMiB, kReadWrite);
+    ASSERT_EQ(mapping->GetText().substr(kMiB - 6), std::string(6, '\0')) << "round=" << round;
+    mapping->Store(kMiB - 6, "stored");
+    auto truncate = std::async(std::launch::async, [&] { return ::ftruncate(other_.get(), 0); });
+    std::this_thread::sleep_for(round * 250us);
+    if (round % 2 == 0) {
+      ASSERT_EQ(mapping->Synchronize(), 0);
+    }
+    mapping.reset();
+    ASSERT_EQ(truncate.get(), 0);
+    ASSERT_EQ(GetAttributes(other_).st_size, 0) << "round=" << round;
+  }
+}
+
+TEST_F(MappedFileTest, AnUnlockOrDowngradePublishesStores) {
+  WriteAt(file_, 0, "a");
+  const std::array<const FileDescriptor*, 2> files = {&file_, &other_};
+  std::array<SharedMapping, 2> mappings = {{{file_, 1, kReadWrite}, {other_, 1, kReadWrite}}};
+  for (int round = 0; round < 8; ++round) {
+    const FileDescriptor& file = *files.at(round % 2);
+    const bool uses_flock = round >= 4;
+    const bool downgrades = round % 4 >= 2;
+    const auto set_lock = [&](short type, int operation) {
+      return uses_flock ? GetErrno(::flock(file.get(), operation))
+                        : SetRangeLock(file, type, 100, 1, F_OFD_SETLKW);
+    };
+    ASSERT_EQ(set_lock(F_WRLCK, LOCK_EX), 0);
+    ++*mappings.at(round % 2).data();
+    ASSERT_EQ(downgrades ? set_lock(F_RDLCK, LOCK_SH) : set_lock(F_UNLCK, LOCK_UN), 0);
+    ASSERT_EQ(*mappings.at(1 - round % 2).data(), 'b' + round);
+    ASSERT_EQ(set_lock(F_UNLCK, LOCK_UN), 0);
+  }
+}
+
+// Runs random calls on both mounts, one at a time, and compares each result with a string. Few
+// values occur, so that most stores equal an earlier value of their byte.
+class MappedModelTest : public MappedFileTest, public ::testing::WithParamInterface<int> {
+ protected:
+  static constexpr std::size_t kMaxSize = 200 * kKiB;
+  static constexpr int kStepCount = 200;
+
+  struct Host {
+    const FileDescriptor& file;
+    SharedMapping mapping{file, kMaxSize, kReadWrite};
+    bool has_stores = false;  // They may not be written back.
+  };
+
+  std::size_t ChooseBelow(std::size_t limit) { return generator_() % limit; }
+  // A third of the offsets are at the start of a page.
+  std::size_t ChooseOffset(std::size_t limit) {
+    const std::size_t offset = ChooseBelow(limit);
+    return ChooseBelow(3) == 0 ? offset - offset % kPageSize : offset;
+  }
+  Extent ChooseExtent(std::size_t limit) {
+    const std::size_t offset = ChooseOffset(limit);
+    return {offset, 1 + ChooseBelow(std::min(limit - offset, kMaxSize >> ChooseBelow(10)))};
+  }
+  std::string ChooseText(std::size_t size) {
+    std::string text;
+    while (text.size() < size) text.append(1 + ChooseBelow(kPageSize), "\0ab"[ChooseBelow(3)]);
+    return text.substr(0, size);
+  }
+
+  static void Synchronize(Host& host) {
+    if (std::exchange(host.has_stores, false)) {
+      EXPECT_EQ(host.mapping.Synchronize(), 0);
+    }
+  }
+
+  void Resize(Host& host) {
+    const std::size_t size = ChooseBelow(4) == 0 ? 0 : ChooseOffset(kMaxSize);
+    const bool allocates = size > expected_.size() && ChooseBelow(2) == 0;
+    const auto length = static_cast<off_t>(size);
+    EXPECT_EQ(allocates ? ::fallocate(host.file.get(), 0, 0, length)
+                        : ::ftruncate(host.file.get(), length),
+              0);
+    expected_.resize(size);
+  }
+  void Write(Host& host) {
+    const Extent extent = ChooseExtent(kMaxSize);
+    const std::string text = ChooseText(extent.size);
+    WriteAt(host.file, static_cast<off_t>(extent.offset), text);
+    expected_.resize(std::max(expected_.size(), extent.end()));
+    expected_.replace(extent.offset, extent.size, text);
+  }
+  void Store(Host& host) {
+    const Extent extent = ChooseExtent(expected_.size());
+    const std::string text = ChooseText(extent.size);
+    host.mapping.Store(extent.offset, text);
+    host.has_stores = true;
+    expected_.replace(extent.offset, extent.size, text);
+  }
+  void Verify(Host& host, Extent extent, bool uses_mapping) {
+    const std::string text =
+        uses_mapping ? std::string(host.mapping.GetText().substr(extent.offset, extent.size))
+                     : ReadAt(host.file, static_cast<off_t>(extent.offset), extent.size);
+    const auto expected = std::string_view(expected_).substr(extent.offset, extent.size);
+    EXPECT_TRUE(text == expected) << "uses_mapping=" << uses_mapping << " offset="
+                                  << extent.offset +
+                                         (std::ranges::mismatch(text, expected).in1 - text.begin());
+  }
+
+  void RunStep(Host& host, Host& other_host) {
+    const std::size_t choice = ChooseBelow(10);
+    // Only a change of the size has one result whether or not the stores are written back.
+    if (choice < 2) return Resize(host);
+    Synchronize(other_host);
+    if (choice < 3 || expected_.empty()) return Write(host);
+    if (choice < 7) return Store(host);
+    Verify(host, ChooseExtent(expected_.size()), /*uses_mapping=*/choice < 9);
+  }
+
+  std::mt19937_64 generator_{static_cast<std::uint64_t>(GetParam())};
+  std::string expected_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, MappedModelTest, ::testing::Values(1, 2));
+
+TEST_P(MappedModelTest, TwoMountsFollowTheModel) {
+  std::array<Host, 2> hosts = {{{file_}, {other_}}};
+  // Size queries extend the inodes at times for which no call waits.
+  const std::jthread queries = RunRepeatedly([&] {
+    for (const Host& host : hosts) GetAttributes(host.file);
+    std::this_thread::sleep_for(1ms);
+  });
+  for (int step = 0; step < kStepCount && !HasFailure(); ++step) {
+    SCOPED_TRACE(fmt::format("step={}", step));
+    const std::size_t index = ChooseBelow(2);
+    RunStep(hosts.at(index), hosts.at(1 - index));
+    EXPECT_EQ(GetAttributes(hosts.at(ChooseBelow(2)).file).st_size, expected_.size());
+  }
+  for (Host& host : hosts) Synchronize(host);
+  for (Host& host : hosts) {
+    for (const bool uses_mapping : {true, false}) Verify(host, {0, expected_.size()}, uses_mapping);
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::test
