@@ -4,8 +4,6 @@
 
 **Cause.** The kernel suspends write-back only for the inode that it truncates.
 
-**Fix.** During a truncate, a mutex orders it with the write-backs, and each of those ends at the size that it has queried.
-
-**Cost.** Those write-backs run one at a time.
+**Fix.** During a truncate, a mutex ordered it with the write-backs, which ran one at a time. Each write-back now [ends at the size](msync-undoes-remote-truncate.md), whichever host truncates.
 
 **Test.** `MappedFileTest.StoresDuringATruncateDoNotExtendTheFile`.

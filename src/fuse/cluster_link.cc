@@ -103,9 +103,11 @@ Task<Status> ClusterLink::WriteBackUnderLocks(SessionId session, EngineFilePtr f
                                               std::vector<WriteExtent> extents,
                                               const WriteVersions* versions,
                                               TimePoint* progress_time) {
-  return RunUnderLocks(
-      session, engine_.WriteBack(FenceFile(session, std::move(file)), std::move(extents), versions,
-                                 GetDeadline(), progress_time));
+  const EngineFilePtr fenced_file = FenceFile(session, file);
+  fenced_file->known_size = file->known_size;
+  fenced_file->resolved_truncate_versions = file->resolved_truncate_versions;
+  return RunUnderLocks(session, engine_.WriteBack(fenced_file, std::move(extents), versions,
+                                                  GetDeadline(), progress_time));
 }
 
 Task<Status> ClusterLink::RunUnderLocks(SessionId session, Task<Status> write) {

@@ -102,6 +102,36 @@ TEST_P(TruncateRaceTest, SizeCoversTheBytesOfABufferedWriteThatWasCutOnOneServer
   EXPECT_EQ(*scenario.Run(engine.GetSize(open_file, deadline)), kTwoUnits.size);
 }
 
+TEST_P(TruncateRaceTest, WriteBackOfPagesNeitherUndoesATruncateNorLeavesBytesPastIt) {
+  constexpr std::uint64_t kTruncatedSize = 100;
+  Scenario scenario(config_);
+  ClientEngine& engine = scenario.client().engine();
+  ClientEngine& other_engine = scenario.client(1).engine();
+  const ByteVector data(kTwoUnits.size, std::byte{1});
+  const TimePoint deadline = scenario.simulator.Now() + kLongTimeout;
+  const auto truncate_and_write_back = [&](const FileHandle& handle, Duration delay) {
+    const EngineFilePtr file = *engine.OpenFile(handle);
+    const EngineFilePtr other_file = *engine.OpenFile(handle);
+    SF_EXPECT_OK(scenario.Run(engine.Extend(file, kTwoUnits.size, deadline)));
+    SF_EXPECT_OK(scenario.Run(engine.WriteBack(file, {{kStripeSize - 1, std::span(data).first(2)}},
+                                               /*versions=*/nullptr, deadline)));
+    const auto truncate =
+        scenario.Start(other_engine.Truncate(other_file, kTruncatedSize, deadline), 1);
+    scenario.RunFor(delay);
+    SF_EXPECT_OK(scenario.Run(engine.WriteBack(file, {{0, data}}, /*versions=*/nullptr, deadline)));
+    SF_EXPECT_OK(scenario.Wait(truncate));
+    EXPECT_EQ(*scenario.Run(engine.GetSize(file, deadline)), kTruncatedSize);
+    SF_EXPECT_OK(scenario.Run(engine.Extend(file, kTwoUnits.size, deadline)));
+    ByteVector bytes(kTwoUnits.size);
+    SF_EXPECT_OK(scenario.Run(engine.Read(file, {{0, bytes}}, deadline)));
+    EXPECT_EQ(std::ranges::count(bytes, std::byte{1}), kTruncatedSize);
+  };
+  for (Duration delay = 10us; delay < 100ms; delay = delay * 3 / 2) {
+    SCOPED_TRACE(fmt::format("delay_us={}", delay / 1us));
+    truncate_and_write_back(scenario.CreateFile(fmt::format("/{}", delay / 1us)).handle, delay);
+  }
+}
+
 TEST_P(TruncateRaceTest, TruncateFinishesWhileTheFileIsWrittenContinuously) {
   bool is_stopped = false;
   Scenario scenario(config_);

@@ -14,27 +14,6 @@
 namespace stripeflow::client {
 namespace {
 
-Task<Status> FetchGrant(Call& call, ServerId home, std::uint64_t end_offset, GrantMap& grants) {
-  SF_CO_ASSIGN_OR_RETURN(grants[home], co_await FetchVersion(call, home, end_offset));
-  co_return Status();
-}
-
-Task<Result<GrantMap>> FetchGrants(Call& call, Extent extent) {
-  GrantMap grants;
-  TaskGroup fetches(call.loop());
-  for (const ServerId home : ListHomes(call.layout(), extent)) {
-    fetches.Spawn(FetchGrant(call, home, extent.end(), grants));
-  }
-  SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
-  co_return grants;
-}
-
-Task<Status> ResolveEarlierTruncates(Call& call, const GrantMap& grants) {
-  VersionMap versions;
-  for (const auto& [home, grant] : grants) versions[home] = grant.mark_version;
-  return ResolveTruncates(call, std::move(versions));
-}
-
 Task<Result<bool>> HasBytes(Call& call, std::uint64_t offset, ByteView expected) {
   ByteVector bytes(expected.size());
   std::vector<ReadExtent> extents = {{offset, bytes}};
@@ -75,10 +54,10 @@ Task<Status> OrderAndWrite(Call& call, AppendPosition position, ByteView data,
   SF_CO_ASSIGN_OR_RETURN(const auto extents, NormalizeWriteExtents({{position.offset, data}}));
   const Extent extent{position.offset, data.size()};
   const TimePoint request_time = call.loop().Now();
-  SF_CO_ASSIGN_OR_RETURN(const GrantMap grants, co_await FetchGrants(call, extent));
+  SF_CO_ASSIGN_OR_RETURN(const GrantMap grants, co_await FetchGrants(call, extents));
   if (MayReplaceBufferedWrite(call, grants, position)) co_return Status();
   TaskGroup records(call.loop());
-  records.Spawn(ResolveEarlierTruncates(call, grants));
+  records.Spawn(ResolveTruncates(call, ListMarkVersions(grants)));
   records.Spawn(RecordAppendVersions(call, grants, request_time));
   SF_CO_RETURN_IF_ERROR(co_await records.Wait());
   SF_CO_ASSIGN_OR_RETURN(const bool is_free, co_await AnnounceAppend(call, extent, position));

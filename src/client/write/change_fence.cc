@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/connections/server_request.h"
+#include "client/size/file_size.h"
 #include "protocol/fence_messages.h"
 
 namespace stripeflow::client {
@@ -30,6 +31,20 @@ Task<Status> ResolveTruncates(Call& call, VersionMap versions) {
   SF_CO_ASSIGN_OR_RETURN(const TruncateReply state,
                          co_await call.engine().meta.Call(request, call.deadline()));
   call.known_size().Merge(state.last_truncate.revision, 0);
+  for (const auto& [home, version] : versions) resolved[home] = std::max(resolved[home], version);
+  co_return Status();
+}
+
+Task<Status> LoadTruncates(Call& call, VersionMap versions) {
+  VersionMap& resolved = call.resolved_truncate_versions();
+  std::erase_if(versions, [&](const auto& entry) { return entry.second <= resolved[entry.first]; });
+  if (versions.empty()) co_return Status();
+  std::vector<ServerId> homes;
+  for (const auto& [home, version] : versions) homes.push_back(home);
+  SF_CO_RETURN_IF_ERROR(co_await RunFenceChanges(call, homes));
+  TaskGroup queries(call.loop());
+  for (const ServerId home : homes) queries.Spawn(ApplyTruncates(call, home, /*revision=*/0));
+  SF_CO_RETURN_IF_ERROR(co_await queries.Wait());
   for (const auto& [home, version] : versions) resolved[home] = std::max(resolved[home], version);
   co_return Status();
 }

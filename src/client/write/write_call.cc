@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "client/connections/server_request.h"
+#include "client/size/file_size.h"
 #include "client/slicer.h"
 #include "client/write/append_versions.h"
 #include "client/write/commit_writer.h"
@@ -42,9 +43,15 @@ Task<Status> FetchBufferedGrant(Call& call, ServerId home, std::uint64_t end_off
   co_return Status();
 }
 
+Task<Status> FetchGrant(Call& call, ServerId home, std::uint64_t end_offset, GrantMap& grants) {
+  SF_CO_ASSIGN_OR_RETURN(grants[home], co_await FetchVersion(call, home, end_offset));
+  co_return Status();
+}
+
 class WriteCall {
  public:
-  // `extents` are normalized and not empty. Only an append has `grants`.
+  // `extents` are normalized and not empty. With `grants`, the caller has ordered the write
+  // after the earlier truncates.
   WriteCall(Call& call, const std::vector<WriteExtent>& extents, BufferAccess access,
             GrantMap grants = {})
       : call_(call),
@@ -268,31 +275,82 @@ class WriteCall {
   TaskGroup tasks_;
 };
 
-}  // namespace
+// A truncate either precedes the versions, and is then in the size, or follows them and cuts both
+// the data and its size mark. See specs/page_life_cycle.pml.
+Task<Status> WriteBelowSize(Call& call, std::vector<WriteExtent> extents, BufferAccess access) {
+  SF_CO_ASSIGN_OR_RETURN(GrantMap grants, co_await FetchGrants(call, extents));
+  SF_CO_RETURN_IF_ERROR(co_await LoadTruncates(call, ListMarkVersions(grants)));
+  SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, GetEnd(extents.back())));
+  while (!extents.empty() && extents.back().offset >= known.size) extents.pop_back();
+  if (extents.empty()) co_return Status();
+  WriteExtent& last = extents.back();
+  last.data = last.data.first(std::min(GetEnd(last), known.size) - last.offset);
+  SF_CO_RETURN_IF_ERROR(call.CheckFence());
+  WriteCall write(call, extents, access, std::move(grants));
+  co_return co_await write.Run();
+}
 
-Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
-                      const WriteVersions* versions) {
+Task<Status> WriteAfterAppends(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
+                               bool keeps_size) {
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
+  if (keeps_size) SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const auto run_attempt = [&](WriteCall& attempt, const std::vector<WriteExtent>& parts) {
+    return keeps_size ? call.RunWithinVersionLifetime(WriteBelowSize(call, parts, access))
+                      : attempt.Run();
+  };
   WriteCall write(call, extents, access);
-  if (versions != nullptr) {
-    write.UseVersions(*versions);
-    SF_CO_RETURN_IF_ERROR(co_await write.Run());
-    co_return co_await write.CheckNotReplaced(*versions);
-  }
   co_await write.WaitForPredecessors();
-  SF_CO_RETURN_IF_ERROR(co_await write.Run());
+  SF_CO_RETURN_IF_ERROR(co_await run_attempt(write, extents));
   SF_CO_ASSIGN_OR_RETURN(auto appended_parts, co_await write.FindAppendedParts());
   while (!appended_parts.empty()) {
     const std::vector<WriteExtent> parts = std::exchange(appended_parts, {});
     WriteCall rewrite(call, parts, access);
-    SF_CO_RETURN_IF_ERROR(co_await rewrite.Run());
+    SF_CO_RETURN_IF_ERROR(co_await run_attempt(rewrite, parts));
     // A later append sees the first attempt. A replacement does not if an earlier one has hidden
     // it.
     if (!rewrite.MayOverlapReplacement()) break;
     SF_CO_ASSIGN_OR_RETURN(appended_parts, co_await rewrite.FindAppendedParts());
   }
   co_return Status();
+}
+
+}  // namespace
+
+Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access) {
+  return WriteAfterAppends(call, std::move(extents), access, /*keeps_size=*/false);
+}
+
+Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
+                      const WriteVersions* versions) {
+  if (versions == nullptr)
+    co_return co_await WriteAfterAppends(call, std::move(extents), access, /*keeps_size=*/true);
+  SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
+  if (extents.empty()) co_return Status();
+  WriteCall write(call, extents, access);
+  write.UseVersions(*versions);
+  SF_CO_RETURN_IF_ERROR(co_await write.Run());
+  co_return co_await write.CheckNotReplaced(*versions);
+}
+
+Task<Result<GrantMap>> FetchGrants(Call& call, const std::vector<WriteExtent>& extents) {
+  std::set<ServerId> homes;
+  for (const WriteExtent& extent : extents) {
+    for (const ServerId home : ListHomes(call.layout(), {extent.offset, extent.data.size()}))
+      homes.insert(home);
+  }
+  GrantMap grants;
+  TaskGroup fetches(call.loop());
+  for (const ServerId home : homes)
+    fetches.Spawn(FetchGrant(call, home, GetEnd(extents.back()), grants));
+  SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+  co_return grants;
+}
+
+VersionMap ListMarkVersions(const GrantMap& grants) {
+  VersionMap versions;
+  for (const auto& [home, grant] : grants) versions[home] = grant.mark_version;
+  return versions;
 }
 
 Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent) {

@@ -173,8 +173,7 @@ Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
   co_return ConvertFenceError(co_await change);
 }
 
-Task<Status> TruncateBackingFile(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t size,
-                                 [[maybe_unused]] std::shared_ptr<const void> token) {
+Task<Status> TruncateBackingFile(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t size) {
   // Another host may have extended the file since the truncate.
   std::ignore = co_await node->QuerySize(shard.link().GetDeadline());
   co_await node->backing.Truncate(size);
@@ -311,17 +310,13 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
       co_return Status();
     }
   }
-  const std::shared_ptr<const void> token = node->truncate_token;
-  // It also waits for the write-backs that have not seen the token.
   co_await node->WriteBackStores({});
-  Semaphore::Permit permit = co_await node->truncate_mutex.Acquire();
   SF_CO_RETURN_IF_ERROR(co_await ChangeSize(shard, request, *node, handle_id,
                                             &ClientEngine::Truncate, size, request.caller().uid));
   node->last_known_size = size;
   if (size == 0) node->write_behind.failure_marker().Cancel();
-  permit.reset();
   if (!node->backing.NeedsSizeUpdates()) co_return Status();
-  const Promise<Status> done = shard.RunDetached(TruncateBackingFile(shard, node, size, token));
+  const Promise<Status> done = shard.RunDetached(TruncateBackingFile(shard, node, size));
   co_return co_await done.Wait();
 }
 

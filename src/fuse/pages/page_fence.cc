@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/call.h"
 #include "client/extent_list.h"
 #include "fuse/pages/page_extents.h"
 #include "fuse/pages/page_hash.h"
@@ -22,6 +23,7 @@ Task<Status> PageFence::PrepareRead(Extent extent) {
       const FenceResult fence,
       co_await link_.engine().FenceChanges(node_.file, client::ListHomes(node_.layout, extent),
                                            link_.GetDeadline()));
+  if (absent_homes_.empty()) absent_revision_ = node_.file->known_size.truncate_revision;
   absent_homes_.insert(fence.absent_homes.begin(), fence.absent_homes.end());
   co_return Status();
 }
@@ -109,7 +111,11 @@ Task<Status> PageFence::SecurePages(Extent extent, bool verifies, bool rewrites)
   };
   while (true) {
     SF_CO_ASSIGN_OR_RETURN(const ByteVector bytes, co_await ReadFileBytes(link_, node_, extent));
-    if (verifies) SF_CO_RETURN_IF_ERROR(VerifyPages(extent.offset, bytes));
+    if (const Status status = verifies ? VerifyPages(extent.offset, bytes) : Status();
+        !status.ok()) {
+      tasks_.Spawn(node_.pages.Update(extent));
+      co_return status;
+    }
     if (!rewrites || bytes.empty()) co_return Status();
     Task<Status> rewrite =
         node_.appender.Replace(extent.offset, bytes, bytes, {}, check_not_buffering);
@@ -126,10 +132,15 @@ Task<Status> PageFence::SecurePages(Extent extent, bool verifies, bool rewrites)
 // A returning disk can bring a failed write, which causes no notice.
 Status PageFence::VerifyPages(std::uint64_t offset, ByteView bytes) const {
   if (node_.kernel_size.has_active_write()) return {};
+  const bool may_be_truncated = node_.file->known_size.truncate_revision != absent_revision_;
   for (auto page = batch_.lower_bound(offset);
        page != batch_.end() && page->first < offset + bytes.size(); ++page) {
     const std::optional<std::uint64_t>& hash = page->second;
-    if (hash && *hash != HashPage(GetPage(bytes, page->first - offset))) {
+    const ByteView page_bytes = GetPage(bytes, page->first - offset);
+    // The notice of a truncate follows its effect.
+    if (may_be_truncated && (page_bytes.size() < kPageSize || page_bytes.back() == std::byte{0}))
+      continue;
+    if (hash && *hash != HashPage(page_bytes)) {
       return MakeError(
           EIO,
           "a failed write on a returned disk may have replaced stores to the page at offset={}",

@@ -48,6 +48,7 @@ class PageFence {
   ClusterLink& link_;
   FileNode& node_;
   std::set<ServerId> absent_homes_;  // Their disk was absent at a read of pages.
+  Revision absent_revision_ = 0;     // The file's truncate revision at the first such read.
   std::list<Extent> changes_;
   PageHashes waiting_pages_;
   PageHashes batch_;

@@ -46,20 +46,8 @@ Task<Result<ByteVector>> ReadFileBytes(ClusterLink& link, FileNode& node, Extent
 
 Task<Status> WriteChanges(ClusterLink& link, FileNode& node, WriteExtent pages,
                           KernelPages::Transfer& transfer) {
-  Semaphore::Permit truncate_permit;
-  if (node.truncate_token.use_count() > 1) {
-    // The truncate may be waiting for a host that waits for these pages.
-    transfer.deadline = TimePoint::min();
-    truncate_permit = co_await node.truncate_mutex.Acquire();
-    transfer.deadline = TimePoint::max();
-    SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(link.GetDeadline()));
-    const Extent extent{pages.offset, pages.data.size()};
-    pages.data = pages.data.first(std::clamp(node.queried_size(), extent.offset, extent.end()) -
-                                  extent.offset);
-  }
   std::vector<WriteExtent> changes = node.page_copies.FindChanges(pages.offset, pages.data);
   if (changes.empty()) co_return Status();
-  const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();
   co_await node.write_behind.Drain();
   const SessionId session = node.lock_holders.FindEarliestWriterSession(link.session());
   Semaphore::Permit permit;
@@ -77,7 +65,7 @@ Task<Status> WriteChanges(ClusterLink& link, FileNode& node, WriteExtent pages,
     SF_CO_RETURN_IF_ERROR(
         co_await link.WriteBackUnderLocks(session, node.file, std::move(changes)));
   }
-  node.RecordWrite(end_offset);
+  node.RecordWrite(/*end_offset=*/0);
   co_return Status();
 }
 
