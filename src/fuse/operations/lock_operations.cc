@@ -140,10 +140,16 @@ Task<Result<bool>> SendRequest(Shard& shard, const LockCall& call, FileLock lock
   co_return result;
 }
 
+// The next holder may be on another host, and may use a mapping.
+Task<> PublishChanges(FileNode& node) {
+  co_await node.WriteBackStores({});
+  co_await node.WaitUntilVisible();
+}
+
 Task<Status> Unlock(Shard& shard, const LockCall& call, FileLock lock) {
   FileNode& node = *call.handle.node;
   if (!node.lock_holders.Contains(GetHolderKey(lock))) co_return Status();
-  co_await node.WaitUntilVisible();
+  co_await PublishChanges(node);
   const SessionId session = node.lock_holders.FindSession(GetHolderKey(lock));
   const Status lease_status = co_await CheckNotLost(shard, session);
   SF_CO_RETURN_IF_ERROR(co_await SendRequest(shard, call, lock));
@@ -162,7 +168,7 @@ Task<Result<bool>> TryLock(Shard& shard, const LockCall& call, FileLock lock) {
   const SessionId held_session = node.lock_holders.FindSession(GetHolderKey(lock));
   SF_CO_RETURN_IF_ERROR(co_await CheckNotLost(shard, held_session));
   // A downgrade lets readers in.
-  if (held_session != 0 && lock.mode == LockMode::kShared) co_await node.WaitUntilVisible();
+  if (held_session != 0 && lock.mode == LockMode::kShared) co_await PublishChanges(node);
   co_return co_await SendRequest(shard, call, lock);
 }
 

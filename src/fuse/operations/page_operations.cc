@@ -15,6 +15,8 @@ constexpr int kMaxLoweringFailureCount = 2;
 
 Task<Status> ReadPages(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent,
                        bool is_backing_read) {
+  // The kernel turns EINTR for a page into EFAULT or SIGBUS.
+  request.SetInterruptPolicy(InterruptPolicy::kFatalSignal);
   const std::shared_ptr<FileNode> node = shard.files().GetHandle(handle_id).node;
   const KernelConnection& front = shard.mount().connection();
   const TimePoint start_time = shard.loop().Now();
