@@ -193,6 +193,10 @@ Task<Result<std::uint64_t>> ClientEngine::WatchSize(EngineFilePtr file, TimePoin
   co_return co_await call.Run(size_watcher_->RunWatchSize(call));
 }
 
+void ClientEngine::RenewSizeWatch(const EngineFilePtr& file, ServerId server) {
+  size_watcher_->SendSizeWatch(context_->servers.GetLink(server), *file);
+}
+
 Task<Status> ClientEngine::WatchPages(EngineFilePtr file, std::vector<ServerId> servers,
                                       Duration page_age, TimePoint deadline) {
   Call call(*context_, std::move(file), "page watch", deadline);

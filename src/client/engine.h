@@ -183,6 +183,8 @@ class ClientEngine {
   // GetSize, which also has the handler called once for the next change of the size. The watch
   // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.
   Task<Result<std::uint64_t>> WatchSize(EngineFilePtr file, TimePoint deadline);
+  // Sends only that watch, to a `server` that has answered GetChanges.
+  void RenewSizeWatch(const EngineFilePtr& file, ServerId server);
   // Has the handler, which must be set, called for each change in the next 2 s at `servers`.
   // It waits for none. A server that has had no such watch also
   // reports a change within the last `page_age`.

@@ -6,6 +6,10 @@
 namespace stripeflow::client {
 namespace {
 
+WatchSize MakeSizeWatch(FileId file, KnownSize known) {
+  return {file, {known.truncate_revision, known.size}};
+}
+
 Task<Status> AnnounceTruncateTo(Call& call, ServerId server, AnnounceTruncateRequest request) {
   const Result<EmptyReply> reply = co_await CallServer(call, server, "truncate", request);
   co_return reply.status();
@@ -18,18 +22,20 @@ void SizeWatcher::SetHandler(SizeChangeHandler handler) {
   handler_ = std::move(handler);
 }
 
-SizeWatcher::Stream& SizeWatcher::GetStream(Call& call, ServerId server) {
-  Channel& channel = call.servers().GetLink(server).channel();
-  return streams_.try_emplace(server, handler_, server, channel).first->second;
+SizeWatcher::Stream& SizeWatcher::GetStream(ServerLink& link) {
+  return streams_.try_emplace(link.id(), handler_, link.id(), link.channel()).first->second;
+}
+
+void SizeWatcher::SendSizeWatch(ServerLink& link, const EngineFile& file) {
+  if (handler_) GetStream(link).SendWatch(MakeSizeWatch(file.handle.id, file.known_size));
 }
 
 Task<Result<std::uint64_t>> SizeWatcher::RunWatchSize(Call& call) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
-  const WatchSize message{call.file(),
-                          {call.known_size().truncate_revision, call.known_size().size}};
+  const WatchSize message = MakeSizeWatch(call.file(), call.known_size());
   // Each server receives the watch before the query, so a change shows in one of them.
-  call.before_size_query() = [this, &call, message](ServerLink& link) {
-    if (handler_) GetStream(call, link.id()).SendWatch(message);
+  call.before_size_query() = [this, message](ServerLink& link) {
+    if (handler_) GetStream(link).SendWatch(message);
   };
   co_return co_await RunGetSize(call);
 }
@@ -38,7 +44,8 @@ Task<Status> SizeWatcher::RunWatchPages(Call& call, std::vector<ServerId> server
                                         Duration page_age) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   const WatchPages message{call.file(), static_cast<std::uint64_t>(page_age / 1us)};
-  for (const ServerId server : servers) GetStream(call, server).SendWatch(message);
+  for (const ServerId server : servers)
+    GetStream(call.servers().GetLink(server)).SendWatch(message);
   co_return Status();
 }
 

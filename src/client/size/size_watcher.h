@@ -14,6 +14,8 @@ class SizeWatcher {
   void SetHandler(SizeChangeHandler handler);
   // Watches the file of `call` on its servers, and then returns its size.
   Task<Result<std::uint64_t>> RunWatchSize(Call& call);
+  // See ClientEngine::RenewSizeWatch.
+  void SendSizeWatch(ServerLink& link, const EngineFile& file);
   // See ClientEngine::WatchPages.
   Task<Status> RunWatchPages(Call& call, std::vector<ServerId> servers, Duration page_age);
 
@@ -44,7 +46,7 @@ class SizeWatcher {
     TaskScope notices_;
   };
 
-  Stream& GetStream(Call& call, ServerId server);
+  Stream& GetStream(ServerLink& link);
 
   SizeChangeHandler handler_;
   std::map<ServerId, Stream> streams_;

@@ -13,6 +13,8 @@ namespace {
 
 // How long a size query waits for another one.
 constexpr Duration kMaxQueryDelay = 250ms;
+// A watch expires after 2 s. The rest is for the first poll.
+constexpr Duration kMaxWatchAge = 1s;
 
 }  // namespace
 
@@ -123,6 +125,8 @@ Task<> FileNode::WaitUntilVisible() {
 }
 
 void FileNode::RecordFirstOpen() {
+  // Only the polls of an open file keep its watches from expiring.
+  if (query_start_time_ < link_.loop().Now() - kMaxWatchAge) RecordSizeNotice();
   watch.size_time = query_start_time_;
   watch.page_time = link_.loop().Now();
 }

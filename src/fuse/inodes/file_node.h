@@ -46,8 +46,7 @@ struct ChangeWatch {
   TimePoint page_time = TimePoint::min();
   TimePoint size_update_time;           // When the latest update began.
   std::uint64_t size_update_count = 0;  // Of the updates that have ended.
-  TimePoint renewal_time = TimePoint::min();
-  std::size_t notice_count = 0;  // Of the notices that have no answer yet.
+  std::size_t notice_count = 0;         // Of the notices that have no answer yet.
   bool is_updating_size = false;
   bool is_updating_pages = false;
   bool is_inflating = false;
@@ -79,7 +78,9 @@ class FileNode {
   // Whether each extension by another host is in queried_size, or will cause a notice.
   bool is_size_watched() const { return last_finished_query_ > unwatched_query_count_; }
   // Whether a new mapping could end, or an append start, at an outdated size.
-  bool NeedsSizeWatch() const { return open_count != 0 && !StaysInflated(); }
+  bool NeedsSizeWatch() const {
+    return open_count != 0 && (!StaysInflated() || pages.may_be_cached());
+  }
   ExactSizeToken GetExactSizeToken() const { return exact_size_token_; }
   bool is_exact_size_needed() const {
     return exact_size_token_.use_count() > 1 || pages.may_be_cached() || backing.is_mapped();

@@ -65,7 +65,7 @@ void FileTable::CloseHandle(std::uint64_t handle_id) {
   const Handle& handle = GetHandle(handle_id);
   FileNode& node = *handle.node;
   if (handle.can_read() && handle.can_write()) --node.read_write_count;
-  if (handle.can_write()) node.kernel_size.RemoveWriter();
+  node.kernel_size.RemoveHandle(handle.flags);
   if (--node.open_count == 0) {
     node.kernel_size.RecordLastClose();
     node.pages.RecordLastClose();

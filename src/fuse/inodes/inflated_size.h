@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-// While a file is open for writing, the size in the kernel's inode is the file's size plus
+// While a file is open, the size in the kernel's inode is the file's size plus
 // kInflationSize, plus a multiple of kInflationStep: see fuse/inodes/kernel_size.h.
 namespace stripeflow {
 

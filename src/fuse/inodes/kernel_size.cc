@@ -21,7 +21,9 @@ constexpr Duration kPollInterval = 2ms;
 constexpr std::uint64_t kMinFullRequestSize = 256;
 constexpr std::size_t kMaxRecentSizeCount = 1024;
 
+bool IsForReading(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 bool IsForWriting(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+bool IsForAppending(int flags) { return IsForWriting(flags) && (flags & O_APPEND) != 0; }
 
 }  // namespace
 
@@ -63,7 +65,7 @@ bool KernelSize::IsLimitedWriter(pid_t thread_id, int flags) {
 }
 
 std::uint64_t KernelSize::ChooseInitialSize(int flags, bool is_limited_writer) {
-  return IsForWriting(flags) && (flags & O_APPEND) == 0 && !is_limited_writer ? kInflationSize : 0;
+  return !IsForAppending(flags) && !is_limited_writer ? kInflationSize : 0;
 }
 
 void KernelSize::RecordCreate(std::uint64_t size) {
@@ -74,23 +76,35 @@ void KernelSize::RecordCreate(std::uint64_t size) {
 
 void KernelSize::AddHandle(int flags) {
   if (!std::exchange(is_open_, true)) DiscardPendingReplies();
-  if ((flags & O_APPEND) != 0) ForbidInflation();
+  if (IsForAppending(flags)) {
+    ForbidInflation();
+    has_lost_watch_ = false;
+  }
+  if (IsForReading(flags)) ++reader_count_;
   if (IsForWriting(flags) && writer_count_++ == 0) ForgetEarlierSizes();
+}
+
+void KernelSize::RemoveHandle(int flags) {
+  if (IsForReading(flags)) --reader_count_;
+  if (!IsForWriting(flags) || --writer_count_ != 0) return;
+  is_inflation_forbidden_ = false;
+  has_limited_writer_ = false;
+  is_inflation_postponed_ = false;
 }
 
 void KernelSize::RecordLastClose() {
   RecordAppendEnd();
   is_open_ = false;
   is_inflation_forbidden_ = false;
-  has_limited_writer_ = false;
   has_read_last_page_ = false;
-  is_inflation_postponed_ = false;
+  has_lost_watch_ = false;
   has_barrier_failed_ = false;
   lock_holder_ = LockHolder::kNone;
 }
 
 Task<> KernelSize::PrepareOpen(int flags) {
-  if (IsForWriting(flags)) {
+  // A reader must not wait for a write.
+  if (IsForWriting(flags) || (writer_count_ == 0 && ShouldInflate() && !is_inflated())) {
     co_await WaitUntilStable(ShouldInflate() ? LockHolder::kReadsSize
                                              : LockHolder::kTruncatesPages);
     if (ShouldInflate() && !is_inflated() && lock_holder_ == LockHolder::kNone) StoreInflatedSize();
@@ -178,7 +192,8 @@ void KernelSize::PrepareAttributeReply(std::uint64_t size) {
 }
 
 Task<Status> KernelSize::PrepareSeek(pid_t thread_id) {
-  if (ShouldInflate()) {
+  RecordReader(thread_id);
+  if (writer_count_ != 0 && ShouldInflate()) {
     Task<bool> query = RunOnExecutor(access_.loop, access_.executor,
                                      [thread_id] { return CanRestartCalls(thread_id); });
     const bool can_restart = co_await query;
@@ -301,6 +316,7 @@ Task<> KernelSize::CorrectSize() {
 }
 
 Task<bool> KernelSize::LowerSize() {
+  has_lost_watch_ = false;
   ++deflation_count_;
   const ScopeExit end_deflation([this] { --deflation_count_; });
   TimePoint deadline = access_.loop.Now() + kKernelTimeout;
@@ -336,7 +352,8 @@ Task<> KernelSize::InflateForUnknownSize() {
 }
 
 Task<> KernelSize::InflateForLostWatch() {
-  if (has_read_last_page_ && !is_inflation_forbidden_) co_await pages_.Discard({});
+  has_lost_watch_ = reader_count_ != 0;
+  if (has_read_last_page_ && DoWritersAllowInflation()) co_await pages_.Discard({});
   if (!pages_.may_be_cached()) has_read_last_page_ = false;
   co_await InflateForUnknownSize();
 }
@@ -358,8 +375,9 @@ Task<> KernelSize::Deflate() {
 }
 
 void KernelSize::StartBarrierIfNeeded() {
-  if (writer_count_ == 0 || has_active_write()) return;
-  if ((ShouldInflate() && !is_inflated()) || !recent_sizes_.empty()) StartBarrier();
+  if (has_active_write()) return;
+  if ((ShouldInflate() && !is_inflated()) || (writer_count_ != 0 && !recent_sizes_.empty()))
+    StartBarrier();
 }
 
 void KernelSize::StartBarrier() {
@@ -379,9 +397,14 @@ Task<> KernelSize::WaitForBarrier() {
   }
 }
 
+bool KernelSize::DoWritersAllowInflation() const {
+  if (has_lost_watch_ && !has_limited_writer_) return true;
+  return !is_inflation_forbidden_ && !is_inflation_postponed_ && !IsLoneWriterLimited();
+}
+
 bool KernelSize::CanInflate() const {
-  return !is_inflation_forbidden_ && !has_read_last_page_ && !is_inflation_postponed_ &&
-         !IsLoneWriterLimited() && deflation_count_ == 0 && file_size_ < kInflationStep;
+  return DoWritersAllowInflation() && !has_read_last_page_ && deflation_count_ == 0 &&
+         file_size_ < kInflationStep;
 }
 
 void KernelSize::SetSize(std::uint64_t size) {

@@ -19,10 +19,11 @@ namespace stripeflow::mount {
 // truncate's reply changes the size. This class makes all other changes, one at a time, and before
 // the reply to the request that causes them (journal/bugs/replies-truncate-mapped-pages.md).
 //
-// While the file is open for writing, the inode is *inflated*: its size is far above the file's.
-// The offset of a request then shows whether it is an append, no read ends early, and the kernel
-// does not run extending writes one at a time. SEEK_END ends the inflation until the next write or
-// barrier (KernelInode::RunBarrier). Appends and a cached last page end it until the last close.
+// While the file is open, the inode is *inflated*: its size is far above the file's. The offset of
+// a request then shows whether it is an append, no read ends early even while the mount is paused,
+// and the kernel does not run extending writes one at a time. SEEK_END ends the inflation until the
+// next write or barrier (KernelInode::RunBarrier). Appends end it until the last writer's close,
+// and a cached last page until the last close.
 class KernelSize {
  public:
   // Held while a write is in progress. It may be destroyed on any thread.
@@ -39,7 +40,11 @@ class KernelSize {
   bool is_inflated() const { return IsInflatedOffset(size_); }
   bool MayBeInflated() const { return inflated_size_ != 0; }
   bool StaysInflated() const {
-    return is_inflated() && !is_inflation_forbidden_ && (writer_count_ != 0 || is_size_unknown_);
+    return is_inflated() && !is_inflation_forbidden_ && (has_handle() || is_size_unknown_);
+  }
+  // See InflateForLostWatch. LowerSize ends that state.
+  bool MayInflateDespiteAppends() const {
+    return has_lost_watch_ && (is_inflation_forbidden_ || is_inflation_postponed_);
   }
   // Whether the file is open, and its inode may be larger than its handles allow.
   bool NeedsDeflation() const;
@@ -69,7 +74,7 @@ class KernelSize {
   void RecordCreate(std::uint64_t size);
   // `flags` are those of open(2).
   void AddHandle(int flags);
-  void RemoveWriter() { --writer_count_; }
+  void RemoveHandle(int flags);
   void RecordLastClose();
   // Await it between AddHandle and the reply.
   Task<> PrepareOpen(int flags);
@@ -140,7 +145,9 @@ class KernelSize {
 
   // Inflates the inode, unless that is forbidden, so that no read ends at an outdated size.
   Task<> InflateForUnknownSize();
-  // The same, but it first drops a cached last page, which would forbid that.
+  // The same, but it first drops a cached last page, which would forbid that. If the file is open
+  // for reading, appends do not forbid it either: they need the servers too, and are then
+  // restarted.
   Task<> InflateForLostWatch();
   // The same for an inode without pages in use, of which nothing is known. It counts as an open.
   Task<> InflateUnknownInode();
@@ -163,10 +170,12 @@ class KernelSize {
   enum class LockHolder : std::uint8_t { kNone, kReadsSize, kTruncatesPages, kStoresSize };
 
   KernelInode GetInode() const { return {access_.connection, file_, reader_thread_id_}; }
+  bool has_handle() const { return reader_count_ != 0 || writer_count_ != 0; }
   // Several writers must not wait for each other, whatever their limits are.
   bool IsLoneWriterLimited() const { return has_limited_writer_ && writer_count_ == 1; }
+  bool DoWritersAllowInflation() const;
   bool CanInflate() const;
-  bool ShouldInflate() const { return writer_count_ != 0 && CanInflate(); }
+  bool ShouldInflate() const { return has_handle() && CanInflate(); }
   void SetSize(std::uint64_t size);
   void RecordRecentSize(std::uint64_t size);
   void ForgetEarlierSizes();
@@ -205,6 +214,7 @@ class KernelSize {
   LockHolder lock_holder_ = LockHolder::kNone;
   std::size_t truncation_count_ = 0;  // The updates that may still truncate pages.
   std::size_t deflation_count_ = 0;   // The calls in progress that must not see an inflation.
+  std::size_t reader_count_ = 0;
   std::size_t writer_count_ = 0;
   WriteToken write_token_ = std::make_shared<char>();
   bool is_open_ = false;
@@ -219,6 +229,7 @@ class KernelSize {
   // then seeks to the end.
   bool is_inflation_postponed_ = false;
   bool is_size_unknown_ = false;
+  bool has_lost_watch_ = false;  // From InflateForLostWatch until the next deflation.
   bool needs_refresh_ = false;
   bool is_barrier_running_ = false;
   bool is_barrier_answered_ = false;

@@ -10,8 +10,6 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr Duration kRenewalDelay = 5ms;
-
 bool NeedsPoll(const FileNode& node, TimePoint now) {
   // No server may hear of a file that has no record yet.
   if (node.creation && !node.creation->outcome) return false;
@@ -41,15 +39,6 @@ Task<> DiscardPagesIfMigrated(ClusterLink& link, std::shared_ptr<FileNode> node)
   const CheckNotMigratedRequest check{node->id};
   const auto reply = co_await link.CallMeta(check);
   if (!reply.ok()) co_await node->pages.Discard({});
-}
-
-Task<> RenewSizeWatch(ClusterLink& link, std::shared_ptr<FileNode> node) {
-  const TimePoint now = link.loop().Now();
-  // One renewal serves the answers of all servers to one poll.
-  if (now < node->watch.renewal_time) co_return;
-  node->watch.renewal_time = now + kRenewalDelay;
-  co_await SleepUntil(link.loop(), node->watch.renewal_time);
-  std::ignore = co_await link.engine().WatchSize(node->file, now + ChangeMonitor::kInterval);
 }
 
 Task<> InflateInode(std::shared_ptr<FileNode> node) {
@@ -142,11 +131,15 @@ Task<> ChangeMonitor::CoverSizeChange(std::shared_ptr<FileNode> node) {
 
 void ChangeMonitor::PollServers() {
   const TimePoint now = link_.loop().Now();
+  std::set<ServerId> late_servers;
+  for (const auto& [server, start_time] : poll_start_times_) {
+    if (start_time < now - kAnswerTimeout) late_servers.insert(server);
+  }
   std::map<ServerId, NodeList> nodes_by_server;
   for (const auto& [id, node] : files_.open_nodes()) {
     node->kernel_size.StartBarrierIfNeeded();
     if (!NeedsPoll(*node, now)) continue;
-    HandleLateServers(node);
+    HandleLateServers(node, late_servers);
     for (const ServerId server : node->layout.servers) {
       if (!poll_start_times_.contains(server)) nodes_by_server[server].push_back(node);
     }
@@ -155,13 +148,14 @@ void ChangeMonitor::PollServers() {
 }
 
 Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
-  poll_start_times_[server] = link_.loop().Now();
+  const TimePoint start_time = poll_start_times_[server] = link_.loop().Now();
   const ScopeExit end_poll([&] { poll_start_times_.erase(server); });
   std::vector<FileId> files;
   files.reserve(nodes.size());
   for (const auto& node : nodes) files.push_back(node->id);
   const Result<std::vector<FileChange>> changes =
       co_await link_.engine().GetChanges(nodes[0]->file, server, files, link_.GetDeadline());
+  const Duration latency = link_.loop().Now() - start_time;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const std::shared_ptr<FileNode>& node = nodes[index];
     if (node->open_count == 0) continue;
@@ -171,25 +165,28 @@ Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
     } else if (node->pages.may_be_cached()) {
       co_await RenewPageWatches(*node, std::vector(1, server));
     }
-    const bool needs_watch = node->NeedsSizeWatch() && !change.is_watched;
-    // A running query may wait for a server's catch-up, and has sent its watches before.
-    if (needs_watch && node->watch.is_updating_size) tasks_.Spawn(RenewSizeWatch(link_, node));
-    if (change.time >= node->watch.size_time || needs_watch) StartSizeUpdate(node);
+    // The next reply reports any change that precedes this watch.
+    if (changes.ok() && !change.is_watched && node->NeedsSizeWatch())
+      link_.engine().RenewSizeWatch(node->file, server);
+    // A late reply overstates the time of a change. An inflated inode can wait for the next one.
+    const bool can_wait = changes.ok() && latency > kAnswerTimeout && node->StaysInflated();
+    if (change.time - (can_wait ? latency : Duration::zero()) >= node->watch.size_time)
+      StartSizeUpdate(node);
   }
 }
 
-void ChangeMonitor::HandleLateServers(const std::shared_ptr<FileNode>& node) {
-  const TimePoint limit = link_.loop().Now() - kAnswerTimeout;
-  const auto late_count = std::ranges::count_if(poll_start_times_, [&](const auto& poll) {
-    return poll.second < limit && std::ranges::count(node->layout.servers, poll.first) != 0;
-  });
+void ChangeMonitor::HandleLateServers(const std::shared_ptr<FileNode>& node,
+                                      const std::set<ServerId>& late_servers) {
+  const auto late_count = std::ranges::count_if(
+      node->layout.servers, [&](ServerId server) { return late_servers.contains(server); });
   if (late_count != 0) StartPageUpdate(node);
   // With parity, a second server has each size mark.
   const bool is_watch_lost = late_count > (node->layout.redundancy == Redundancy::kParity ? 1 : 0);
-  if (is_watch_lost) StartSizeUpdate(node);
-  const bool is_query_late = node->watch.is_updating_size && node->watch.size_update_time < limit;
-  if ((is_watch_lost || is_query_late) && !node->is_inflated() &&
-      !std::exchange(node->watch.is_inflating, true)) {
+  const bool is_query_late = node->watch.is_updating_size &&
+                             node->watch.size_update_time < link_.loop().Now() - kAnswerTimeout;
+  if (!is_watch_lost && !is_query_late) {
+    if (node->kernel_size.MayInflateDespiteAppends()) StartSizeUpdate(node);
+  } else if (!node->is_inflated() && !std::exchange(node->watch.is_inflating, true)) {
     tasks_.Spawn(InflateInode(node));
   }
 }
@@ -210,11 +207,14 @@ Task<> ChangeMonitor::UpdateSize(std::shared_ptr<FileNode> node) {
     ++node->watch.size_update_count;
     size_update_ended_.NotifyAll();
   });
+  const FileNode::ExactSizeToken token =
+      node->kernel_size.MayInflateDespiteAppends() ? node->GetExactSizeToken() : nullptr;
   const Status status = co_await node->QuerySize(link_.GetDeadline());
   if (node->open_count == 0) co_return;
   if (status.code() == ESTALE && node->pages.may_be_cached()) {
     tasks_.Spawn(DiscardPagesIfMigrated(link_, node));
   }
+  if (status.ok() && token) co_await node->kernel_size.LowerSize();
   // The reads then reach the mount, and report the error.
   Task<> update = status.ok() ? node->CorrectSize() : node->InflateForUnknownSize();
   co_await update;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fuse/inodes/file_table.h"
 
@@ -12,7 +13,8 @@ namespace stripeflow::mount {
 //
 // It also polls the servers of one shard's open files, which renews the watches and finds lost
 // ones. It leaves out an inflated inode while this mount writes to it, or has it open only for
-// that.
+// that. A late reply or a lost watch starts no size query, so a mount that is short of CPU time has
+// no more to do than another.
 class ChangeMonitor {
  public:
   static constexpr Duration kInterval = 200ms;
@@ -41,7 +43,8 @@ class ChangeMonitor {
                           Callback extend_timeout);
   Task<> RenewPageWatches(FileNode& node, std::vector<ServerId> servers);
   Task<> PollServer(ServerId server, NodeList nodes);
-  void HandleLateServers(const std::shared_ptr<FileNode>& node);
+  void HandleLateServers(const std::shared_ptr<FileNode>& node,
+                         const std::set<ServerId>& late_servers);
   void StartSizeUpdate(const std::shared_ptr<FileNode>& node);
   void StartPageUpdate(const std::shared_ptr<FileNode>& node);
   Task<> UpdateSize(std::shared_ptr<FileNode> node);

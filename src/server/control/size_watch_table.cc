@@ -44,14 +44,6 @@ bool SizeWatchTable::RenewWatch(FileId file, std::uint64_t session_id) {
   return true;
 }
 
-void SizeWatchTable::RemoveSession(const Session& session) {
-  for (const auto& [file, notices] : notices_) {
-    for (const std::shared_ptr<Notice>& notice : notices) {
-      if (notice->session_id == session.id() && !notice->has_pages) EndNotice(*notice);
-    }
-  }
-}
-
 bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
                                  std::uint64_t writer_session_id) {
   auto entry = watches_.lower_bound({file, 0});
@@ -78,14 +70,12 @@ void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t wr
 
 void SizeWatchTable::SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
                                 std::optional<Extent> pages) {
-  const SessionPtr session = watch.session.lock();
-  const bool is_open = session && session->is_open();
-  // A mount keeps its pages until it has noticed that its connection is closed.
-  if (!is_open && !pages) return;
   const std::uint64_t id = ++last_notice_id_;
   notices_[file].push_back(std::make_shared<Notice>(
-      Notice{id, session_id, pages.has_value(), loop_.Now() + kNoticeTimeout, Condition(loop_)}));
-  if (is_open) session->Send(watch.stream_id, SizeNotice{file, id, pages});
+      Notice{id, session_id, loop_.Now() + kNoticeTimeout, Condition(loop_)}));
+  // A mount relies on its watch until it has noticed that its connection is closed.
+  const SessionPtr session = watch.session.lock();
+  if (session && session->is_open()) session->Send(watch.stream_id, SizeNotice{file, id, pages});
 }
 
 // An earlier notice counts too: its watcher has no watch that this change could have ended.

@@ -34,7 +34,6 @@ class SizeWatchTable {
   // Returns false if the session has no watch on `file`, and could have one.
   bool RenewWatch(FileId file, std::uint64_t session_id);
   bool HasUnknownWatches() const { return loop_.Now() < unknown_watch_expiry_; }
-  void RemoveSession(const Session& session);
 
   // Call it once a change is visible. Returns HasPendingNotices.
   bool SendNotices(FileId file, SizeVersion version, std::uint64_t writer_session_id);
@@ -58,7 +57,6 @@ class SizeWatchTable {
   struct Notice {
     std::uint64_t id = 0;
     std::uint64_t session_id = 0;
-    bool has_pages = false;
     TimePoint deadline;
     Condition ended;
   };

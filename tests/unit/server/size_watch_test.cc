@@ -172,13 +172,12 @@ TEST_F(SizeWatchTest, ADelayedWatcherExtendsTheTimeout) {
   EXPECT_TRUE(write.is_done());
 }
 
-TEST_F(SizeWatchTest, AClosedConnectionEndsTheWait) {
-  Task<Result<WriteAck>> write = WriteWithMark(client_, 10);
-  write.Start();
-  ASSERT_TRUE(Run(stream_->Receive<SizeNotice>()).ok());
+TEST_F(SizeWatchTest, ASizeWatcherWithAClosedConnectionCountsAsSilent) {
   watcher_->channel().Disconnect("the test closes it");
   simulator_.RunFor(kNoticeTimeout / 10);
-  EXPECT_TRUE(write.is_done());
+  const TimePoint start_time = simulator_.Now();
+  for (const int offset : {10, 11}) EXPECT_TRUE(Run(WriteWithMark(client_, offset)).ok());
+  EXPECT_EQ((simulator_.Now() - start_time) / kNoticeTimeout, 1);
 }
 
 TEST_F(SizeWatchTest, APageWatcherWithAClosedConnectionCountsAsSilent) {
