@@ -31,6 +31,11 @@ Result<std::vector<TreeEntry>> ListChildren(const TreeEntry& parent, bool needs_
   return children;
 }
 
+// ESTALE is for a directory that is known by its id.
+bool HasVanished(const Status& status) {
+  return status.code() == ENOENT || status.code() == ESTALE;
+}
+
 struct RemovalBatch {
   std::size_t first_index = 0;  // In the tree. All entries have its directory and kind.
   std::vector<std::string> names;
@@ -55,13 +60,15 @@ std::vector<RemovalBatch> SplitIntoBatches(const std::vector<TreeEntry>& tree) {
 }  // namespace
 
 Result<std::vector<TreeEntry>> ListTree(const DirectoryPtr& directory, bool is_recursive,
-                                        bool needs_ids) {
+                                        bool is_for_removal) {
   std::vector<TreeEntry> tree;
   std::vector<TreeEntry> level = {{.location = {directory, "."}}};
   while (!level.empty()) {
     std::vector<std::vector<TreeEntry>> listings(level.size());
     SF_RETURN_IF_ERROR(RunInParallel(level.size(), kMetadataConcurrency, [&](std::size_t index) {
-      SF_ASSIGN_OR_RETURN(listings[index], ListChildren(level[index], needs_ids));
+      auto children = ListChildren(level[index], /*needs_ids=*/!is_for_removal);
+      if (is_for_removal && HasVanished(children.status())) return Status();
+      SF_ASSIGN_OR_RETURN(listings[index], std::move(children));
       return Status();
     }));
     level.clear();
@@ -82,7 +89,7 @@ Status RemoveTree(const Location& entry,
   SF_ASSIGN_OR_RETURN(const DirectoryPtr root,
                       entry.directory->OpenDirectory(GetBaseName(entry.path)));
   SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree,
-                      ListTree(root, /*is_recursive=*/true, /*needs_ids=*/false));
+                      ListTree(root, /*is_recursive=*/true, /*is_for_removal=*/true));
   std::ranges::stable_sort(tree, std::greater(), [](const TreeEntry& child) {
     return std::pair(child.depth, S_ISDIR(child.type));
   });
@@ -91,8 +98,10 @@ Status RemoveTree(const Location& entry,
   const auto remove_batch = [&](std::size_t index) {
     const auto& [first_index, names] = batches[index];
     on_progress(first_index, tree.size());
-    return tree[first_index].location.directory->RemoveNames(names,
-                                                             S_ISDIR(tree[first_index].type));
+    const TreeEntry& first = tree[first_index];
+    const Status removal = first.location.directory->RemoveNames(names, S_ISDIR(first.type));
+    // Whatever remains fails the removal of its directory.
+    return HasVanished(removal) ? Status() : removal;
   };
   // About twice kMetadataConcurrency removals are in progress.
   const std::size_t thread_count = std::min(

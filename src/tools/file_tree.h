@@ -21,12 +21,13 @@ struct TreeEntry {
 };
 
 // Lists `directory` and, if `is_recursive`, everything below it, ordered by depth. Symbolic links
-// are not followed. Without `needs_ids`, only directories have one.
+// are not followed. With `is_for_removal`, only directories have an id, and one that vanishes
+// meanwhile counts as empty.
 Result<std::vector<TreeEntry>> ListTree(const DirectoryPtr& directory, bool is_recursive = true,
-                                        bool needs_ids = true);
+                                        bool is_for_removal = false);
 
 // Removes `entry`, a result of ResolveParent, and if it is a directory everything below it.
-// `on_progress` runs on any thread.
+// It returns ENOENT only if `entry` itself is absent. `on_progress` runs on any thread.
 Status RemoveTree(
     const Location& entry,
     const std::function<void(std::size_t removed_count, std::size_t total_count)>& on_progress);
