@@ -8,7 +8,9 @@
 #include "cluster/daemon.h"
 #include "cluster/drain.h"
 #include "cluster/evacuation.h"
+#include "cluster/file_mover.h"
 #include "cluster/migration_recovery.h"
+#include "cluster/rebalance.h"
 #include "cluster/unknown_files.h"
 
 namespace stripeflow {
@@ -48,9 +50,13 @@ class DrainCommand final : public MonitorCommand {
       SF_RETURN_IF_ERROR(MigrateFiles(monitor));
       if (files_.empty()) SF_RETURN_IF_ERROR(MoveShard(monitor));
     }
-    if (files_.empty() && !keeps_server_) return RemoveServer(monitor);
-    PrintResult("draining", fmt::format("Files that need its disk: {}", files_.size()));
-    if (files_.empty() || !migrates_) return {};
+    if (files_.empty() && !keeps_server_) {
+      SF_RETURN_IF_ERROR(RemoveServer(monitor));
+    } else {
+      PrintResult("draining", fmt::format("Files that need its disk: {}", files_.size()));
+    }
+    if (!migrates_) return {};
+    if (files_.empty()) return WidenFiles(monitor);
     return MakeError(EBUSY, "{} files are locked, keep changing, or are unlinked but still open",
                      files_.size());
   }
@@ -122,6 +128,27 @@ class DrainCommand final : public MonitorCommand {
       SF_RETURN_IF_ERROR(ListFilesToCopy(monitor));
     }
     return {};
+  }
+
+  // A file that has lost a domain with the shard may not accept writes after one more loss.
+  Status WidenFiles(ClusterMonitor& monitor) const {
+    SF_ASSIGN_OR_RETURN(const ClusterView view,
+                        monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
+    const auto is_narrow = [&](const ListedFile& file) {
+      return NeedsMoreDomains(view, file.layout);
+    };
+    if (std::ranges::none_of(movable_files_, is_narrow)) return {};
+    ProgressBar progress("widen");
+    RebalanceOptions options{.config_path = config_path(), .tolerance_percent = 100};
+    options.on_progress = [&](std::uint64_t copied_size, std::uint64_t /*total_size*/) {
+      progress.Update(copied_size, 0);
+      return IsTerminationRequested() ? MakeError(EINTR, "interrupted by a signal") : Status();
+    };
+    RebalanceReport report;
+    return Rebalance(monitor, options, report)
+        .WithContext(
+            "the server is drained, but files have too few failure domains until "
+            "\"stripeflow rebalance\" succeeds");
   }
 
   Status RemoveServer(ClusterMonitor& monitor) {

@@ -5,6 +5,7 @@
 #include "cluster/drain.h"
 #include "cluster/migration_steps.h"
 #include "meta/namespace/placement.h"
+#include "protocol/lost_domains.h"
 #include "protocol/placement.h"
 #include "tools/file_copy.h"
 #include "tools/file_tree.h"
@@ -25,7 +26,7 @@ std::size_t CountDomainsIf(const ClusterView& view, Predicate is_counted) {
   std::set<DomainId> domains;
   for (const ServerInfo& server : view.servers) {
     if (is_counted(server)) domains.insert(has_domains ? server.GetDomain() : server.id);
-    if (domains.size() == view.settings.GetCommitDomainCount()) break;
+    if (domains.size() == 2 * GetLossBudget(view) + 1) break;
   }
   return domains.size();
 }

@@ -86,6 +86,15 @@ TEST_F(CopySpaceTest, ShortRunsOfWrittenZerosStayData) {
   EXPECT_EQ(QueryDataSize("/copy"), kMiB);
 }
 
+TEST(WideningTest, AFileWithTwoParitiesNeedsFiveDomains) {
+  ClusterView view{.settings = {.redundancy = Redundancy::kParity}};
+  view.settings.parity_count = 2;
+  for (ServerId id = 0; id < 6; ++id) view.servers.push_back({.id = id, .is_live = true});
+  EXPECT_TRUE(NeedsMoreDomains(view, {.servers = {0, 1, 2, 3}, .redundancy = Redundancy::kParity}));
+  EXPECT_FALSE(
+      NeedsMoreDomains(view, {.servers = {0, 1, 2, 3, 4}, .redundancy = Redundancy::kParity}));
+}
+
 TEST_F(CopySpaceTest, AMoveWaitsUntilTheSpaceOfEarlierOnesIsFreed) {
   for (const char* path : {"/first", "/second"}) WriteRecords(path, 3 * kMiB, 0, 1);
   AddServer();

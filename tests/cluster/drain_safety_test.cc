@@ -56,6 +56,14 @@ TEST_F(DrainSafetyTest, AFailedMigrationUnsealsItsFile) {
   ExpectOnlyFileHasData();
 }
 
+TEST_F(DrainSafetyTest, AFileKeepsThreeDomainsIfTheClusterHasThem) {
+  StartCluster({});
+  cluster_->Up({"--servers", "4"});
+  ASSERT_TRUE(IsOk(RunDrain("2")));
+  EXPECT_THAT(GetValue(client_->Stat("/file")).servers, ::testing::UnorderedElementsAre(0, 1, 3));
+  ExpectOnlyFileHasData();
+}
+
 TEST_F(DrainSafetyTest, ACancelledMigrationUnsealsItsFileAndCannotReplaceIt) {
   StartCluster({"--redundancy", "none"});
   const Status status = MigrateWithCallback([&] {
@@ -171,7 +179,6 @@ TEST_F(DrainSafetyTest, AShardDoesNotMoveWithoutRoomForMoreParityInItsServerSet)
 
 TEST_F(DrainSafetyTest, TheSecondOfTwoDrainsCopiesAFileThatWouldKeepOneDisk) {
   StartCluster({});
-  cluster_->Up({"--servers", "5"});
   ASSERT_TRUE(IsOk(RunDrain("1", "--keep")));
   const std::vector<ListedFile> files = GetValue(ListFilesOfServer(*monitor_, 1));
   const ClusterView view = GetValue(monitor_->CallMeta(GetClusterViewRequest(), 1min));
@@ -184,6 +191,8 @@ TEST_F(DrainSafetyTest, TheSecondOfTwoDrainsCopiesAFileThatWouldKeepOneDisk) {
   const auto stop_waiting = [](const RebuildStatus&) { return Status(EINTR, "the move began"); };
   ASSERT_EQ(EvacuateServer(*monitor_, 1, files, stop_waiting).code(), EAGAIN);
 
+  // With these servers, the first drain would have widened the file.
+  cluster_->Up({"--servers", "5"});
   cluster_->WaitUntilHealthy();
   EXPECT_TRUE(IsOk(RunDrain("1")));
   EXPECT_THAT(GetValue(client_->Stat("/file")).servers, Contains(4));
