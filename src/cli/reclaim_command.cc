@@ -61,7 +61,11 @@ class ReclaimCommand final : public MonitorCommand {
     SF_RETURN_IF_ERROR(RecoverCopies(monitor, copies));
     report["recovered_file_count"] = copies.size();
     if (!is_json()) fmt::print("Recovered files: {}\n", copies.size());
-    return survey.error;
+    SF_RETURN_IF_ERROR(survey.error);
+    // The servers cannot unseal the files whose copies were unfinished when etcd was lost.
+    SF_ASSIGN_OR_RETURN(const MigrationSurvey remaining, SurveyMigrations(monitor));
+    SF_RETURN_IF_ERROR(remaining.error);
+    return AbortMigrations(monitor, remaining);
   }
 
   Status ReclaimOrphans(ClusterMonitor& monitor) const {

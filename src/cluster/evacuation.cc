@@ -45,8 +45,7 @@ Result<std::vector<std::uint64_t>> QueryDataSizes(ClusterMonitor& monitor, const
     std::vector<Task<Result<SizeReply>>> calls;
     for (SizeRequest& request : requests) {
       request.file = files[sizes.size() + calls.size()].id;
-      calls.push_back(
-          monitor.GetChannel(server).Call(request, monitor.loop().Now() + kCallTimeout));
+      calls.push_back(CallWithRetries(monitor, server, request, kCallTimeout));
     }
     for (const Result<SizeReply>& reply : monitor.loop().RunTask(WhenAll(std::move(calls)))) {
       if (reply.status().code() != ESTALE) SF_RETURN_IF_ERROR(reply);

@@ -25,9 +25,8 @@ Result<Revision> FetchTruncateRevision(ClusterMonitor& monitor, const ClusterVie
     const ServerInfo* server = view.FindServer(id);
     // A server is removed only after all its files.
     if (server == nullptr) return MakeError(ESTALE, "server={} was removed", id);
-    const TimePoint deadline = monitor.loop().Now() + kListTimeout;
-    const Result<SizeReply> reply =
-        monitor.loop().RunTask(monitor.GetChannel(*server).Call(SizeRequest{file.id}, deadline));
+    const Result<SizeReply> reply = monitor.loop().RunTask(
+        CallWithRetries(monitor, *server, SizeRequest{file.id}, kListTimeout));
     if (reply.status().code() == ESTALE) return reply.status();
     if (reply.ok()) revision = std::max(revision.value_or(0), reply->truncate_revision);
     if (!reply.ok()) error = reply.status().WithContext(fmt::format("server={}", id));

@@ -7,26 +7,33 @@ namespace stripeflow {
 
 inline constexpr Duration kPageTimeout = 5min;
 inline constexpr Duration kMaxPageRetryTime = 30s;
+inline constexpr Duration kServerRetryDelay = 200ms;
+
+// Repeats a request for which `server` asks for a retry, within `timeout` and kMaxPageRetryTime.
+template <typename Request>
+Task<Result<typename Request::Reply>> CallWithRetries(ClusterMonitor& monitor,
+                                                      const ServerInfo& server, Request request,
+                                                      Duration timeout) {
+  EventLoop& loop = monitor.loop();
+  for (int retry_count = 1;; ++retry_count) {
+    auto reply = co_await monitor.GetChannel(server).Call(request, loop.Now() + timeout);
+    if (reply.status().code() != kRetryError ||
+        retry_count * kServerRetryDelay >= std::min(timeout, kMaxPageRetryTime)) {
+      co_return reply;
+    }
+    co_await SleepFor(loop, kServerRetryDelay);
+  }
+}
 
 // Sends the requests of one paged call to `server`. `on_page` gets each reply and returns the next
-// request, or nullopt after the last page. A page that asks for a retry gets one each second,
-// within `timeout` and kMaxPageRetryTime.
+// request, or nullopt after the last page.
 template <typename Request, typename PageHandler>
 Task<Status> CallPages(ClusterMonitor& monitor, ServerInfo server, const PageHandler& on_page,
                        Duration timeout) {
-  EventLoop& loop = monitor.loop();
-  std::optional<Request> request = Request();
-  for (int retry_count = 0; request;) {
-    const auto reply = co_await monitor.GetChannel(server).Call(*request, loop.Now() + timeout);
-    if (reply.ok()) {
-      request = on_page(*reply);
-      retry_count = 0;
-    } else if (reply.status().code() == kRetryError &&
-               ++retry_count * 1s < std::min(timeout, kMaxPageRetryTime)) {
-      co_await SleepFor(loop, 1s);
-    } else {
-      co_return reply.status().WithContext(fmt::format("server={}", server.id));
-    }
+  for (std::optional<Request> request = Request(); request;) {
+    const auto reply = co_await CallWithRetries(monitor, server, *request, timeout);
+    if (!reply.ok()) co_return reply.status().WithContext(fmt::format("server={}", server.id));
+    request = on_page(*reply);
   }
   co_return Status();
 }

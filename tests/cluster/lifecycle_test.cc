@@ -311,6 +311,26 @@ TEST(LifecycleTest, TheRecoveryOfACopyDeletesTheIntermediateOne) {
   }
 }
 
+TEST(LifecycleTest, TheRecoveryUnsealsAFileWhoseCopyWasUnfinished) {
+  const TestCluster cluster({"--servers", "2", "--redundancy", "none", "--lease-duration", "5s"});
+  const auto open_file = [&](const char* path) {
+    return GetValue(cluster.Connect().Open(path, {.can_write = true, .creates = true}));
+  };
+  const FileId id = open_file("/file").id();
+  BackUpEtcd(cluster);
+  cluster.Up();
+  ASSERT_TRUE(IsOk(open_file("/later").Write(0, AsBytes("text"))));
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+  const FileInfo file = GetValue(LookUpFile(*monitor, id));
+  const MigrationState seal(MakeSealSequence(file.entry_revision));
+  ASSERT_TRUE(IsOk(UpdateMigration(*monitor, file, seal)));
+  RestoreEtcd(cluster);
+  cluster.WaitUntilHealthy();
+
+  ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
+  EXPECT_TRUE(IsOk(open_file("/file").Write(0, AsBytes("text"))));
+}
+
 TEST(LifecycleTest, ARecoveredCopyReadsNoHolesFromADiskThatWasLostAfterTheRestore) {
   const TestCluster cluster({"--servers", "3", "--redundancy", "none", "--lease-duration", "5s"});
   const auto open_file = [&] {
