@@ -43,12 +43,17 @@ void ExecuteRank(char* const* arguments) {
   ::_exit(error == ENOENT ? kNotFoundStatus : kNotExecutableStatus);
 }
 
-// Takes the default action of the blocked `signal`, unless a SIGCONT has followed it.
-void StopProcess(int signal) {
+bool IsSigcontPending() {
   sigset_t signals;
   ::sigpending(&signals);
-  if (sigismember(&signals, SIGCONT) == 1) return;
+  return sigismember(&signals, SIGCONT) == 1;
+}
+
+// Takes the default action of the blocked `signal`, unless a SIGCONT has followed it.
+void StopProcess(int signal) {
+  if (IsSigcontPending()) return;
   ::raise(signal);
+  sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, signal);
   ::sigprocmask(SIG_UNBLOCK, &signals, nullptr);
@@ -118,6 +123,8 @@ void CommandProcess::ForwardSignal(const signalfd_siginfo& signal) {
   if (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU) stop_signal_ = number;
   if (number == SIGCONT) stop_signal_ = 0;
   if (detector_.IsGroupSignal(number, sender_pid) && ::getpgid(pid_) == ::getpgrp()) return;
+  // A SIGCONT for the group discards the detector's copy of a stop signal.
+  if (number == stop_signal_ && IsSigcontPending()) return;
   if (signal.ssi_code == SI_QUEUE) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): the value is the sender's.
     ::sigqueue(pid_, number, {.sival_ptr = reinterpret_cast<void*>(signal.ssi_ptr)});

@@ -429,6 +429,22 @@ TEST(RunSignalTest, ASignalForTheProcessGroupArrivesOnce) {
             fmt::format("{}\n", SIGUSR1));
 }
 
+// The detector is stopped, so that SIGCONT arrives between the two processes' receipt of SIGTSTP.
+TEST(RunSignalTest, AStopSignalIsNotForwardedAfterItsSigcont) {
+  EXPECT_EQ(ListReceivedSignals(R"py(
+def read_status(pid, name):
+    return open(f"/proc/{pid}/status").read().split(name + ":")[1].split()[0]
+run_pid = os.getppid()
+child_pids = open(f"/proc/{run_pid}/task/{run_pid}/children").read().split()
+detector_pid = next(int(pid) for pid in child_pids if int(pid) != os.getpid())
+os.kill(detector_pid, signal.SIGSTOP)
+while read_status(detector_pid, "State") != "T": os.sched_yield()
+os.kill(0, signal.SIGTSTP)
+while int(read_status(run_pid, "ShdPnd"), 16) != 0: os.sched_yield()
+os.kill(0, signal.SIGCONT))py"),
+            fmt::format("{} ", SIGCONT));
+}
+
 TEST(RunSignalTest, EverySignalIsForwarded) {
   for (const int signal : {SIGALRM, SIGURG, SIGXCPU, SIGTSTP, SIGCONT, SIGABRT, SIGRTMIN + 3}) {
     EXPECT_EQ(ListReceivedSignals(fmt::format("os.kill(os.getppid(), {})", signal)),
