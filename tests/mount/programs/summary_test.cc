@@ -89,6 +89,8 @@ TEST_P(StreamBufferTest, OnlyStreamsThatWriteAFileOfAMountGetTheBufferAndFreeIt)
         assert(GetBufferSize(fdopen(open("file", O_WRONLY), "w")) == 1 << 20);
         assert(GetBufferSize(fopen("file", "a")) + GetBufferSize(fopen("other", "w+")) +
                GetBufferSize(fopen("$LOCAL/file", "w")) < 1 << 20);
+        stream = fopen("other", "w");
+        assert(setvbuf(stream, NULL, _IOFBF, BUFSIZ) == 0 && GetBufferSize(stream) == BUFSIZ);
         const struct mallinfo2 heap = mallinfo2();
         assert(heap.uordblks + heap.hblkhd < 1 << 20);
       }
