@@ -32,7 +32,7 @@ The metadata service chooses it, from the directory's setgid bit, but the mount 
 It now charges one file and its size to the new owners. It asks for the size only if one of them has limits, and root is exempt, as on ext4.
 
 A mount charges the writes to an open file to the owners that it last saw. Before it refuses one, it now reads the record again, since moving a file out of a full
-group is the natural remedy. The opposite case stays open: after a `chgrp` on another host, an open file is limited by its old group until this mount's next `stat` or `open` of it.
+group is the natural remedy. The opposite case stays open: after a `chgrp` on another host, an open file is limited by its old group until this mount's next `stat` or `open` of it ([now bounded](bugs/quota-uses-outdated-size.md)).
 It counts for the new group at once. Closing that gap would cost every writer a periodic lookup.
 
 ## Cost

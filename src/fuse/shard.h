@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/thread_pool.h"
+#include "fuse/access/record_check.h"
 #include "fuse/connection/request.h"
 #include "fuse/inodes/file_table.h"
 #include "fuse/names/prepared_opens.h"
@@ -64,6 +65,7 @@ class Shard {
   bool is_stopping() const { return is_stopping_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
+  RecordChecks& record_checks() { return record_checks_; }
   ChangeMonitor& change_monitor() { return change_monitor_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }
   // These two are empty, except in the namespace shard.
@@ -90,6 +92,7 @@ class Shard {
   ThreadPool executor_;
   ThreadPool job_executor_;
   FileTable files_;
+  RecordChecks record_checks_;
   ChangeMonitor change_monitor_{link_, files_};
   SpaceMonitor space_monitor_;
   PreparedOpens prepared_opens_{*loop_};

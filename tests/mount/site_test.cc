@@ -1,6 +1,8 @@
 #include <sys/fsuid.h>
 
+#include <barrier>
 #include <filesystem>
+#include <future>
 #include <thread>
 
 #include "mount/support/file_helpers.h"
@@ -133,6 +135,61 @@ TEST_F(SiteTest, UnfinishedWritesCountForTheQuota) {
   cluster().Resume(Server(0));
   writers.clear();
   EXPECT_EQ(refused_count, files.size() - 1);
+}
+
+TEST_F(SiteTest, AWriterLearnsOfAnotherMountsTruncateAndChangeOfTheGroup) {
+  ChangeQuota({"set", "--user", "60001", "--bytes", "10MiB"});
+  ChangeQuota({"set", "--group", "60001", "--bytes", "1KiB"});
+  const UserScope user(kUser);
+  const FileDescriptor truncated = OpenFile(GetPath("truncated"), O_WRONLY | O_CREAT);
+  const FileDescriptor moved = OpenFile(GetPath("moved"), O_WRONLY | O_CREAT);
+  WriteAt(truncated, 8 * kMiB, "x");
+  fs::resize_file(GetSecondPath("truncated"), 0);
+  WriteAt(OpenFile(GetSecondPath("other")), 8 * kMiB, "x");
+  {
+    const UserScope root(0);
+    ASSERT_EQ(::chown(GetSecondPath("moved").c_str(), kUser, kGroup), 0);
+  }
+  // For that long a mount relies on the record of an open file.
+  std::this_thread::sleep_for(3100ms);
+  EXPECT_EQ(TryWriteAt(truncated, 7 * kMiB, "x"), EDQUOT);
+  EXPECT_EQ(TryWriteAt(moved, 2 * kKiB, "x"), EDQUOT);
+}
+
+TEST_F(SiteTest, TheGrowthOfASharedFileDuringACountIsChargedOnce) {
+  ChangeQuota({"set", "--user", "0", "--bytes", "10MiB"});
+  OpenFile(GetSecondPath("file"), O_WRONLY | O_CREAT);
+  const FileDescriptor first = OpenFile(GetPath("file"), O_WRONLY | O_CREAT);
+  const FileDescriptor second = OpenFile(GetSecondPath("file"), O_WRONLY);
+  WriteAt(second, 0, "x");
+  // The first mount's estimate keeps these bytes, so its next write waits for a count.
+  WriteAt(OpenFile(GetPath("old")), 8 * kMiB, "x");
+  fs::resize_file(GetPath("old"), 0);
+  cluster().Pause(Meta(0));
+  auto first_error = std::async([&] { return TryWriteAt(first, 7 * kMiB, "x"); });
+  first_error.wait_for(200ms);
+  auto second_error = std::async([&] { return TryWriteAt(second, 8 * kMiB, "x"); });
+  second_error.wait_for(1s);
+  cluster().Resume(Meta(0));
+  EXPECT_EQ(first_error.get(), 0);
+  EXPECT_EQ(second_error.get(), 0);
+}
+
+TEST_F(SiteTest, ANameThatAnotherMountHasJustCreatedNeedsNoQuota) {
+  ChangeQuota({"set", "--user", "60001", "--files", "1"});
+  for (int round = 0; round < 20 && !HasFailure(); ++round) {
+    std::barrier start(2);
+    const auto create = [&](const std::string& path) {
+      const UserScope user(kUser);
+      start.arrive_and_wait();
+      EXPECT_NE(GetErrno(::mkdir(path.c_str(), 0755)), EDQUOT) << "round=" << round;
+    };
+    {
+      const std::jthread other_rank(create, GetSecondPath("directory"));
+      create(GetPath("directory"));
+    }
+    ASSERT_TRUE(fs::remove(GetPath("directory")));
+  }
 }
 
 TEST_F(SiteTest, UsageFollowsAFileThatALibraryClientExtends) {

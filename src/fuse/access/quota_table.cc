@@ -26,6 +26,7 @@ void QuotaReservation::Merge(QuotaReservation other) {
     return;
   }
   if (!other.table_) return;
+  if (other.token_) token_ = std::move(other.token_);
   Amounts& amounts = table_.get_deleter().amounts;
   for (const auto& added : std::exchange(other.table_.get_deleter().amounts, {})) {
     const auto entry = std::ranges::find(amounts, added.first, &Amounts::value_type::first);
@@ -52,7 +53,7 @@ QuotaAmount QuotaTable::Account::GetEstimate() const {
 
 std::uint64_t QuotaTable::Account::GetChargedSize(const QuotaCharge& charge) const {
   const auto charged = charged_ends.find(charge.file);
-  return std::max(charge.known_size, charged == charged_ends.end() ? 0 : charged->second);
+  return std::max(charge.known_size, charged == charged_ends.end() ? 0 : charged->second.offset);
 }
 
 Result<QuotaReservation> QuotaTable::TryCharge(const QuotaCharge& charge) {
@@ -69,20 +70,25 @@ Result<QuotaReservation> QuotaTable::TryCharge(const QuotaCharge& charge) {
     increases.emplace_back(owner, increase);
     if (account.limits == QuotaAmount()) continue;
     const QuotaAmount estimate = account.GetEstimate();
-    if (refusal.code() == EDQUOT || !Exceeds(estimate, increase, account.limits)) continue;
+    const bool lacks_count = account.count_time == TimePoint::min() && increase != QuotaAmount();
+    if (refusal.code() == EDQUOT || (!lacks_count && !Exceeds(estimate, increase, account.limits)))
+      continue;
     refusal = MakeError(Exceeds(account.usage, increase, account.limits) ? EDQUOT : EAGAIN,
                         "{}={} has {} bytes and {} files, and its quota is {} bytes and {} files",
                         owner.GetIdName(), owner.id, estimate.byte_count, estimate.file_count,
                         account.limits.byte_count, account.limits.file_count);
   }
   SF_RETURN_IF_ERROR(refusal);
+  std::shared_ptr<const void> token;
   for (const auto& [owner, increase] : increases) {
     Account& account = accounts_[owner];
     account.reserved += increase;
     const std::uint64_t end_offset = account.GetChargedSize(charge) + increase.byte_count;
-    if (charge.file != 0) account.charged_ends[charge.file] = end_offset;
+    if (charge.file == 0 || increase.byte_count == 0) continue;
+    if (!token) token = std::make_shared<char>();
+    account.charged_ends[charge.file] = {end_offset, token};
   }
-  return QuotaReservation(*this, std::move(increases));
+  return QuotaReservation(*this, std::move(increases), std::move(token));
 }
 
 void QuotaTable::Release(QuotaOwner owner, const QuotaAmount& amount) {
@@ -136,9 +142,11 @@ GetQuotaRequest QuotaTable::BeginRefresh(const QuotaOwners& owners, TimePoint st
     if (!account.periods.empty() && account.periods.back().end_time == TimePoint::max()) {
       account.periods.back().end_time = start_time;
     }
-    for (const auto& entry : std::exchange(account.charged_ends, {})) {
+    for (const auto& entry : account.charged_ends) {
       if (grown_files.size() < kMaxGrownFileCount) grown_files.insert(entry.first);
     }
+    std::erase_if(account.charged_ends,
+                  [](const auto& entry) { return entry.second.token.expired(); });
   }
   return {.owners = owners, .grown_files = {grown_files.begin(), grown_files.end()}};
 }

@@ -30,8 +30,8 @@ class QuotaReservation {
   using Amounts = std::vector<std::pair<QuotaOwner, QuotaAmount>>;
 
   QuotaReservation() = default;
-  QuotaReservation(QuotaTable& table, Amounts amounts)
-      : table_(&table, Releaser{std::move(amounts)}) {}
+  QuotaReservation(QuotaTable& table, Amounts amounts, std::shared_ptr<const void> token)
+      : table_(&table, Releaser{std::move(amounts)}), token_(std::move(token)) {}
 
   // Takes over `other`.
   void Merge(QuotaReservation other);
@@ -43,6 +43,7 @@ class QuotaReservation {
   };
 
   std::unique_ptr<QuotaTable, Releaser> table_{nullptr, Releaser{}};
+  std::shared_ptr<const void> token_;  // See QuotaTable::ChargedEnd.
 };
 
 // Estimates each owner's usage from above: the last count of the metadata service, plus what this
@@ -50,7 +51,8 @@ class QuotaReservation {
 class QuotaTable {
  public:
   // If an estimate would exceed a limit, it has no effect on any owner. It then returns EDQUOT if a
-  // last count alone does too, and otherwise EAGAIN.
+  // last count alone does too, and otherwise EAGAIN. It also returns EAGAIN for a limited owner
+  // without a count.
   Result<QuotaReservation> TryCharge(const QuotaCharge& charge);
   // The earliest time at which the last refresh of one of `owners` ended, even with an error. Empty
   // until one has succeeded for each.
@@ -73,6 +75,11 @@ class QuotaTable {
     TimePoint end_time = TimePoint::max();
     QuotaAmount amount;
   };
+  struct ChargedEnd {
+    std::uint64_t offset = 0;
+    // Of the reservation that has raised it. Until that ends, the file's known size may lack it.
+    std::weak_ptr<const void> token;
+  };
   struct Account {
     QuotaAmount GetEstimate() const;
     // The size of the file of `charge` for which this owner has been charged.
@@ -86,7 +93,7 @@ class QuotaTable {
     QuotaAmount reserved;
     std::deque<Period> periods;
     // Keeps concurrent writes from being charged for the same growth.
-    std::map<FileId, std::uint64_t> charged_ends;
+    std::map<FileId, ChargedEnd> charged_ends;
   };
 
   void Release(QuotaOwner owner, const QuotaAmount& amount);

@@ -80,6 +80,8 @@ Handle& OpenHandle(Shard& shard, pid_t thread_id, const std::shared_ptr<FileNode
       shard.files().OpenHandle(settings.id, node, settings.flags, std::move(settings.job));
   handle.skips_flush = settings.skips_flush && !node->lock_holders.NeedsFlush(thread_id);
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
+  if (handle.can_write() && !shard.record_checks().contains(node->id))
+    shard.record_checks().emplace(node->id, std::make_shared<RecordCheck>(shard.loop()));
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.
   if (node->open_count > 1) {
@@ -187,6 +189,7 @@ void CloseHandle(Shard& shard, std::uint64_t handle_id) {
   if (node->open_count == 0) {
     if (node->backing.is_mapped()) leased_blocks.RemoveBufferingHandle(node->id);
     node->backing.Detach();
+    shard.record_checks().erase(node->id);
   }
   shard.RunDetached(FinishRelease(shard, node, handle_id));
 }
@@ -240,7 +243,7 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
 Task<Status> OpenCreated(Shard& shard, Request& request, NewFile file) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(file.info));
   const pid_t thread_id = request.caller().pid;
-  if (thread_id != 0) node->creation = file.creation;
+  node->creation = file.creation;
   if (NeedsBackingFile(file.flags))
     SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach(std::move(file.backing_id)));
   node->RecordModeQuery(file.start_time);

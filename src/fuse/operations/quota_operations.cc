@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/scope_exit.h"
 #include "fuse/mount.h"
 #include "meta_client/quota_query.h"
 
@@ -16,6 +17,8 @@ constexpr Duration kUnlimitedOwnerTimeout = 250ms;
 // A count may include calls that the estimate has too. A call waits this long for them to finish.
 constexpr Duration kRecountTimeout = 3s;
 constexpr Duration kRecountDelay = 20ms;
+// Replaces kLimitLifetime for the record of an open file whose owners had no quota.
+constexpr Duration kUnlimitedRecordLifetime = 60s;
 
 QuotaOwners ListFileOwners(const FileNode& node) {
   return ListOwners(node.permissions().uid, node.permissions().gid);
@@ -67,6 +70,46 @@ Task<Status> RefreshQuotasIfDue(Shard& shard, const QuotaOwners& owners) {
   co_return Status();
 }
 
+Task<Status> CheckRecord(Shard& shard, std::shared_ptr<FileNode> node,
+                         std::shared_ptr<RecordCheck> state) {
+  RecordCheck& check = *state;
+  const ScopeExit end_check([&] {
+    check.is_running = false;
+    check.time = shard.loop().Now();
+    check.ended.NotifyAll();
+  });
+  const LookupRequest lookup{.path = {.base = node->id}};
+  const TimePoint deadline = check.time + kRefreshTimeout;
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().meta().Call(lookup, deadline));
+  SF_CO_RETURN_IF_ERROR(shard.files().Update(info));
+  const QuotaOwners owners = ListFileOwners(*node);
+  SF_CO_RETURN_IF_ERROR(co_await RefreshQuotasIfDue(shard, owners));
+  if (info.last_truncate.revision == check.truncate_revision ||
+      shard.mount().quotas().SelectLimited(owners).empty())
+    co_return Status();
+  SF_CO_RETURN_IF_ERROR(co_await node->QuerySize(shard.loop().Now() + kRefreshTimeout));
+  check.truncate_revision = info.last_truncate.revision;
+  co_return Status();
+}
+
+// Only the calls of limited owners wait for the check. If it fails, the known values stay in force.
+Task<> CheckRecordIfDue(Shard& shard, FileNode& node) {
+  const auto entry = shard.record_checks().find(node.id);
+  // A call by path has just looked the file up.
+  if (entry == shard.record_checks().end()) co_return;
+  const std::shared_ptr<RecordCheck> state = entry->second;
+  RecordCheck& check = *state;
+  const TimePoint now = shard.loop().Now();
+  if (!check.is_running && now < check.time + kLimitLifetime) co_return;
+  const bool is_limited = !shard.mount().quotas().SelectLimited(ListFileOwners(node)).empty();
+  if (!check.is_running && (is_limited || now >= check.time + kUnlimitedRecordLifetime)) {
+    check.is_running = true;
+    check.time = now;
+    shard.RunDetached(CheckRecord(shard, shard.files().Find(node.id), state));
+  }
+  if (is_limited && check.is_running) co_await check.ended.WaitUntil(check.time + kRefreshTimeout);
+}
+
 // `node` is null for an additional file. Otherwise it supplies the owners and the known size.
 Task<Result<QuotaReservation>> ChargeOwners(Shard& shard, FileNode* node, QuotaCharge charge) {
   QuotaTable& quotas = shard.mount().quotas();
@@ -87,13 +130,17 @@ Task<Result<QuotaReservation>> ChargeOwners(Shard& shard, FileNode* node, QuotaC
     if (ListFileOwners(*node) != charge.owners)
       co_return co_await ChargeOwners(shard, node, charge);
   }
-  const QuotaOwners limited_owners = quotas.SelectLimited(charge.owners);
   const TimePoint deadline = shard.loop().Now() + kRecountTimeout;
   while (true) {
     const bool is_last_count = shard.loop().Now() >= deadline;
-    SF_CO_RETURN_IF_ERROR(
-        co_await ReadQuotas(shard, limited_owners, shard.link().GetDeadline(), /*is_exact=*/true));
+    SF_CO_RETURN_IF_ERROR(co_await ReadQuotas(shard, quotas.SelectLimited(charge.owners),
+                                              shard.link().GetDeadline(), /*is_exact=*/true));
     reservation = try_charge();
+    if (!reservation.ok() && node != nullptr && !charge.is_append) {
+      // The count may include a growth of this file that the known size lacks.
+      SF_CO_RETURN_IF_ERROR(co_await node->QuerySize(shard.link().GetDeadline()));
+      reservation = try_charge();
+    }
     if (reservation.status().code() != EAGAIN) co_return reservation;
     if (is_last_count) co_return Status(EDQUOT, reservation.status().message());
     co_await SleepFor(shard.loop(), kRecountDelay);
@@ -121,13 +168,16 @@ Task<Result<QuotaReservation>> ChargeNewFile(Shard& shard, const CreateRequest& 
 }
 
 Task<Result<QuotaReservation>> ChargeSize(Shard& shard, FileNode& node, std::uint64_t end_offset) {
+  co_await CheckRecordIfDue(shard, node);
   if (end_offset <= node.last_known_size) co_return QuotaReservation();
   QuotaCharge charge{.file = node.id, .end_offset = end_offset};
   co_return co_await ChargeOwners(shard, &node, std::move(charge));
 }
 
 Task<Result<QuotaReservation>> ChargeAppend(Shard& shard, FileNode& node, std::uint64_t size) {
-  return ChargeOwners(shard, &node, {.file = node.id, .end_offset = size, .is_append = true});
+  co_await CheckRecordIfDue(shard, node);
+  QuotaCharge charge{.file = node.id, .end_offset = size, .is_append = true};
+  co_return co_await ChargeOwners(shard, &node, std::move(charge));
 }
 
 Task<Result<QuotaReservation>> ChargeNewOwners(Shard& shard, const fuse_ctx& caller,

@@ -17,6 +17,8 @@ constexpr Duration kMinIdleTime = 10ms;
 constexpr Duration kMaxIdleTime = 1min;
 // A mount releases a file that it has removed, unless it is open, just after unlink has returned.
 constexpr Duration kMaxReleaseTime = 1s;
+// The kernel tells a mount of the last close of a removed file only after close has returned.
+constexpr Duration kCloseReleaseTime = 250ms;
 
 }  // namespace
 
@@ -35,6 +37,8 @@ void UsageCounter::RequestCount(Subject subject, TimePoint min_start_time) {
                           running_scan_->subjects.contains(subject);
   if (is_running || HasCount(subject, min_start_time)) return;
   next_scan_.subjects.insert(subject);
+  if (const Count* const count = FindCount(subject); count != nullptr && count->has_orphans)
+    next_scan_.read_time = std::max(next_scan_.read_time, min_start_time + kCloseReleaseTime);
   if (worker_.size() == 0) worker_.Spawn(RunScans());
 }
 
@@ -57,18 +61,20 @@ Task<> UsageCounter::RunScans() {
   while (!next_scan_.subjects.empty()) {
     Scan& scan = running_scan_.emplace(std::exchange(next_scan_, {}));
     scan.start_time = loop_.Now();
+    if (scan.read_time > scan.start_time) co_await SleepUntil(loop_, scan.read_time);
     const Status status = co_await ScanFiles(scan);
     if (status.ok()) {
       for (const Subject subject : scan.subjects) {
         Count& count = counts_[subject] = {scan.start_time};
         count.usage =
             subject ? decltype(count.usage){{*subject, scan.usage[*subject]}} : scan.usage;
+        count.has_orphans = subject && scan.orphan_owners.contains(*subject);
       }
     } else {
       spdlog::warn("cannot count the usage of quotas: {}", status.message());
       next_scan_.grown_files.merge(scan.grown_files);
     }
-    const Duration scan_time = loop_.Now() - scan.start_time;
+    const Duration scan_time = loop_.Now() - std::max(scan.start_time, scan.read_time);
     running_scan_.reset();
     scan_ended_.NotifyAll();
     co_await SleepFor(loop_, std::clamp(kIdleFactor * scan_time, kMinIdleTime, kMaxIdleTime));
@@ -161,7 +167,10 @@ Task<Status> UsageCounter::CountFile(Scan& scan, const Record& file) {
     }
     amount.byte_count = cached.size;
   }
-  for (const QuotaOwner owner : ListOwners(file.uid, file.gid)) scan.usage[owner] += amount;
+  for (const QuotaOwner owner : ListOwners(file.uid, file.gid)) {
+    scan.usage[owner] += amount;
+    if (file.is_orphan) scan.orphan_owners.insert(owner);
+  }
   co_return Status();
 }
 

@@ -25,6 +25,7 @@ class UsageCounter {
   struct Count {
     TimePoint start_time;
     std::map<QuotaOwner, QuotaAmount> usage;
+    bool has_orphans = false;
   };
 
   UsageCounter(EventLoop& loop, KeyValueStore& store, SizeQuery query_size,
@@ -53,10 +54,12 @@ class UsageCounter {
   };
   struct Scan {
     TimePoint start_time;
+    TimePoint read_time = TimePoint::min();  // It reads no record before that.
     std::set<Subject> subjects;
     std::set<FileId> grown_files;
     std::set<ServerId> silent_servers;  // Each delays a scan by one timeout at most.
     std::map<QuotaOwner, QuotaAmount> usage;
+    std::set<QuotaOwner> orphan_owners;
   };
 
   Task<> RunScans();

@@ -136,14 +136,18 @@ TEST_F(UsageCounterTest, ARemovedFileCountsOnlyIfItStaysOpen) {
     creation.puts.push_back({kFiles.GetKey(id), EncodeValue(FileInfo{.id = id, .uid = 7})});
   }
   Commit(creation);
-  const TimePoint start_time = simulator_.Now();
-  counter.RequestCount(kUser, start_time);
-  simulator_.RunFor(100ms);
-  Transaction release;
-  release.deletions.push_back({kFiles.GetKey(1000)});
-  Commit(release);
-  RunTask(counter.WaitForCount(kUser, start_time, GetDeadline()));
-  EXPECT_EQ(counter.FindCount(kUser)->usage.at(kUser), (QuotaAmount{2000, 1}));
+  const auto count_during_release = [&](FileId id) {
+    const TimePoint start_time = simulator_.Now();
+    counter.RequestCount(kUser, start_time);
+    simulator_.RunFor(100ms);
+    Commit({.deletions = {{kFiles.GetKey(id)}}});
+    RunTask(counter.WaitForCount(kUser, start_time, GetDeadline()));
+    return counter.FindCount(kUser)->usage.at(kUser);
+  };
+  EXPECT_EQ(count_during_release(1000), (QuotaAmount{2000, 1}));
+  simulator_.RunFor(1min);
+  // A count has seen this one before its last close.
+  EXPECT_EQ(count_during_release(2000), QuotaAmount());
 }
 
 }  // namespace
