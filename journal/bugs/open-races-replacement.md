@@ -11,6 +11,6 @@ file. The mount deleted a replaced file at once unless it was open already.
 **Fix:** The lookup of a repeated call holds its file for 5 s against this mount's deletion, or looks the name
 up again if that deletion has begun.
 
-**Cost:** The space of such a file returns up to 6 s later.
+**Cost:** The space of such a file returns up to 6 s later. [A later fix](saved-state-outlives-its-call.md) ends the hold with the call.
 
 **Test:** `NamespaceTest.AnOpenThatRacesAReplacementOnItsMountGetsAUsableFile`.

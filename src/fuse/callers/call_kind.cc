@@ -275,6 +275,20 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
   }
 }
 
+std::uint64_t FindQueriedPathAddress(const SystemCall& call) {
+  if (call.stack_pointer == 0) return 0;
+  if (IsOneOf(call, {SYS_newfstatat, SYS_statx, SYS_openat, SYS_openat2, SYS_faccessat,
+                     SYS_faccessat2, SYS_execveat}))
+    return call.arguments[1];
+#ifdef SYS_open
+  if (IsOneOf(call, {SYS_stat, SYS_lstat, SYS_open, SYS_creat, SYS_access}))
+    return call.arguments[0];
+#endif
+  const bool has_path = IsOneOf(
+      call, {SYS_truncate, SYS_execve, SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr});
+  return has_path ? call.arguments[0] : 0;
+}
+
 }  // namespace
 
 SystemCallInfo ReadSystemCall(pid_t thread_id) {
@@ -283,7 +297,12 @@ SystemCallInfo ReadSystemCall(pid_t thread_id) {
   std::array<char, 256> text{};
   if (::read(file.get(), text.data(), text.size() - 1) <= 0) return {CallKind::kUnreadable};
   if (std::string_view(text.data()).starts_with("running")) return {CallKind::kRunning};
-  return ClassifySystemCall(thread_id, ParseSystemCall(text.data()));
+  const SystemCall call = ParseSystemCall(text.data());
+  SystemCallInfo info = ClassifySystemCall(thread_id, call);
+  info.registers = {call.number, call.stack_pointer};
+  std::ranges::copy(call.arguments, info.registers.begin() + 2);
+  info.queried_path_address = FindQueriedPathAddress(call);
+  return info;
 }
 
 std::vector<ReadArguments> ListReads(pid_t thread_id, const SystemCallInfo& call) {

@@ -57,6 +57,10 @@ struct TransferArguments {
   std::uint64_t size = 0;  // 0 if it is unknown.
 };
 
+// The number, arguments and stack pointer of a system call, or zeros if they are unknown. They stay
+// the same when the kernel repeats a path walk.
+using CallRegisters = std::array<std::uint64_t, 8>;
+
 struct SystemCallInfo {
   CallKind kind = CallKind::kWrite;
   bool may_move_file_offset = true;
@@ -76,6 +80,9 @@ struct SystemCallInfo {
   // An unlink, or a rename whose paths have one base and that has no flag but RENAME_NOREPLACE.
   bool may_remove_file = false;
   int open_flags = 0;  // O_EXCL for RENAME_NOREPLACE.
+  CallRegisters registers{};
+  // Of the only path of a call that asks for its file's attributes, such as stat or open, or 0.
+  std::uint64_t queried_path_address = 0;
 };
 
 // Returns the call that `thread_id` is in now.

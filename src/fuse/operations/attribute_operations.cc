@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/run_on_executor.h"
 #include "base/unix_time.h"
 #include "fuse/access/privilege_bits.h"
+#include "fuse/callers/call_identity.h"
 #include "fuse/callers/caller_intent.h"
 #include "fuse/connection/hidden_directory.h"
 #include "fuse/mount.h"
@@ -98,8 +100,6 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info,
   request.Reply(fuse_reply_entry, &entry);
   node->last_lookup.reset();
   node->was_looked_up = true;
-  // While the file is not open here, a thread reaches it only through a path. So its next getattr
-  // belongs to this system call, or follows a newer lookup.
   if (node->open_count == 0) SaveLookupResult(shard, request.caller().pid, *node, {info});
   co_return Status();
 }
@@ -154,7 +154,7 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   if (is_for_seek) kernel_size.RecordInodeLock();
   const bool may_deflate = is_for_seek || kernel_size.writer_count() == 0;
   const FileNode::ExactSizeToken token = may_deflate ? node->GetExactSizeToken() : nullptr;
-  const std::optional<LookupResult> saved = TakeLookupResult(shard, request, *node);
+  const std::optional<LookupResult> saved = co_await TakeLookupResult(shard, request, *node);
   if (saved && !is_for_seek && node->open_count == 0 && node->write_behind.GetEndOffset() == 0) {
     // No program sees the size in the reply that precedes a truncate.
     const std::optional<LeasedSize> size =
@@ -303,13 +303,22 @@ void SaveLookupResult(Shard& shard, pid_t thread_id, FileNode& node, LookupResul
   if (result.thread_id != 0) node.last_lookup = std::move(result);
 }
 
-std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& request, FileNode& node) {
-  if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return std::nullopt;
+Task<std::optional<LookupResult>> TakeLookupResult(Shard& shard, const Request& request,
+                                                   FileNode& node) {
+  const pid_t thread_id = request.caller().pid;
+  if (!node.last_lookup || node.last_lookup->thread_id != thread_id) co_return std::nullopt;
   LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
-  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry) {
-    return std::nullopt;
+  if (shard.loop().Now() >= lookup.expiry) co_return std::nullopt;
+  if (!lookup.is_new_file) {
+    // A call on a descriptor with O_PATH has no lookup, and the one that opened it no getattr.
+    const auto check = [thread_id, name = lookup.info.name] {
+      return IsQueryingName(thread_id, name);
+    };
+    const bool is_same_call = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
+    if (!is_same_call) co_return std::nullopt;
   }
-  return lookup;
+  if (node.open_count != lookup.open_count) co_return std::nullopt;
+  co_return lookup;
 }
 
 void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time,

@@ -15,7 +15,8 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
 // Lets the caller's next getattr or listxattr use this result, which must then be part of the same
 // system call.
 void SaveLookupResult(Shard& shard, pid_t thread_id, FileNode& node, LookupResult result);
-std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& request, FileNode& node);
+Task<std::optional<LookupResult>> TakeLookupResult(Shard& shard, const Request& request,
+                                                   FileNode& node);
 
 // Replies to a lookup.
 // `start_time` precedes the lookup of `info`. `previous` is from the last lookup of a directory.

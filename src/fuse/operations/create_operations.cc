@@ -177,11 +177,6 @@ Task<Status> RefetchName(Shard& shard, pid_t thread_id, OpenPtr open) {
   co_return Status();
 }
 
-// The call has taken effect, so it must not be repeated if another mount deletes the file.
-void SaveCreatedFile(Shard& shard, pid_t thread_id, const FileInfo& info) {
-  shard.mount().retries().SaveSnapshot(thread_id, {info}, shard.loop().Now());
-}
-
 // The commit of PreparedOpens::BeginCommit. `creation` belongs to the shard of the reserved id.
 Task<Status> CommitCreate(Shard& shard, CreateRequest create, int flags,
                           std::shared_ptr<FileCreation> creation) {
@@ -193,7 +188,6 @@ Task<Status> CommitCreate(Shard& shard, CreateRequest create, int flags,
   Result<FileInfo> outcome = Status(ESTALE, reply.status().message());
   if (reply.ok()) {
     outcome = reply->file;
-    SaveCreatedFile(shard, creation->thread_id, reply->file);
   } else if (error == kPreconditionError) {
     // They would all fail in the same way, and then commit one at a time.
     for (const OpenPtr& open : opens.ListByRevision(create.reservation->view_revision))
@@ -362,7 +356,6 @@ Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, m
   SF_CO_ASSIGN_OR_RETURN(const JobSettings job, co_await FindCallerJobs(shard, request));
   const TimePoint start_time = shard.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await CreateFile(shard, request, path, mode));
-  SaveCreatedFile(shard, caller.pid, info);
   Shard& owner = shard.mount().GetShard(info.id);
   const auto creation = std::make_shared<FileCreation>(owner.loop(), caller.pid);
   creation->outcome = info;
@@ -390,9 +383,9 @@ Task<> WaitForCommits(Shard& shard, FileId directory) {
   }
 }
 
-Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id) {
+Task<Result<std::optional<FileInfo>>> WaitForCreation(Shard& shard, Request& request, FileId id) {
   const std::shared_ptr<FileNode> node = shard.files().Find(id);
-  if (!node || !node->creation) co_return Status();
+  if (!node || !node->creation) co_return std::optional<FileInfo>();
   const std::shared_ptr<FileCreation> creation = node->creation;
   const bool is_creator = creation->thread_id == request.caller().pid && node->open_count != 0;
   if (is_creator) {
@@ -404,13 +397,13 @@ Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id) {
   const Result<FileInfo>& outcome = *creation->outcome;
   // After a timeout, the commit may have been applied.
   if (!outcome.ok() && outcome.status().code() != ETIMEDOUT) node->is_unlinked = true;
-  if (!is_creator) co_return Status();
+  if (!is_creator) co_return std::optional<FileInfo>();
   node->creation = nullptr;
   SF_CO_RETURN_IF_ERROR(outcome);
   node->UpdatePermissions(*outcome);
   // The permission check needs no size.
   SaveLookupResult(shard, request.caller().pid, *node, {.info = *outcome, .is_new_file = true});
-  co_return Status();
+  co_return std::optional(*outcome);
 }
 
 Task<Status> VerifyOpenedName(Shard& shard, const Request& request, FileId id) {

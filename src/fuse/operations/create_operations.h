@@ -53,8 +53,9 @@ std::optional<PreparedVersions> TakePreparedRemoval(Shard& shard, pid_t thread_i
 Task<> WaitForCommits(Shard& shard, FileId directory);
 
 // Waits until the file has been committed, if this mount is creating it. A failed commit is an
-// error for its creator only.
-Task<Status> WaitForCreation(Shard& shard, Request& request, FileId id);
+// error for its creator only. Returns the file for the creator's first request, which is part of
+// its open.
+Task<Result<std::optional<FileInfo>>> WaitForCreation(Shard& shard, Request& request, FileId id);
 
 // Await it for each getattr request. Returns ESTALE, on which the kernel repeats the path walk, if
 // step 1 has led the caller's open to `id` and the name or its directory's permissions have

@@ -4,6 +4,7 @@
 
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/path_operations.h"
 #include "protocol/migration_messages.h"
 
 namespace stripeflow::mount {
@@ -26,10 +27,11 @@ void ReplyAttribute(Request& request, const ExtendedAttributes& attributes, std:
   ReplyValue(request, found->value, max_size);
 }
 
-std::optional<FileInfo> FindDeletedFile(Shard& shard, const Request& request, FileId id) {
+Task<std::optional<FileInfo>> FindDeletedFile(Shard& shard, const Request& request, FileId id) {
   const std::optional<FileSnapshot> snapshot =
       shard.mount().retries().FindSnapshot(request.caller().pid, id, shard.loop().Now());
-  return snapshot ? snapshot->info : shard.mount().kernel_directories().FindRemoved(id);
+  const bool is_repetition = co_await IsSnapshotOfCall(shard, request, snapshot);
+  co_return is_repetition ? snapshot->info : shard.mount().kernel_directories().FindRemoved(id);
 }
 
 ExtendedAttributesReply MakeReplyWithoutUserAttributes(const FileInfo& file) {
@@ -43,7 +45,7 @@ Task<Result<ExtendedAttributesReply>> FetchAttributes(Shard& shard, const Reques
   Result<ExtendedAttributesReply> reply =
       co_await shard.link().CallMeta(GetExtendedAttributesRequest{id});
   if (reply.status().code() != ESTALE) co_return reply;
-  const std::optional<FileInfo> deleted = FindDeletedFile(shard, request, id);
+  const std::optional<FileInfo> deleted = co_await FindDeletedFile(shard, request, id);
   if (!deleted || deleted->user_attribute_version != 0) co_return reply;
   SF_CO_RETURN_IF_ERROR(co_await shard.link().CallMeta(CheckNotMigratedRequest{id}));
   co_return MakeReplyWithoutUserAttributes(*deleted);
@@ -97,8 +99,8 @@ Task<Status> ListExtendedAttributes(Shard& shard, Request& request, FileId id,
                                     std::size_t max_size) {
   ExtendedAttributesReply reply;
   const std::shared_ptr<FileNode> node = shard.files().Find(id);
-  const std::optional<LookupResult> lookup =
-      node && node->open_count == 0 ? TakeLookupResult(shard, request, *node) : std::nullopt;
+  std::optional<LookupResult> lookup;
+  if (node && node->open_count == 0) lookup = co_await TakeLookupResult(shard, request, *node);
   if (lookup && lookup->info.user_attribute_version == 0) {
     reply = MakeReplyWithoutUserAttributes(lookup->info);
   } else {

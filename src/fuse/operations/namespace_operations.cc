@@ -81,6 +81,7 @@ Task<Result<FileId>> RemoveName(Shard& shard, RemovalTable::Removal& removal, Me
   const ScopeExit post_adoption([&] {
     const FileId id = orphan_id.value_or(removal.file);
     if (id == 0) return;
+    shard.mount().retries().EndHold(removal.thread_id, id);
     auto* adopt = orphan_id ? AdoptOrphan : AdoptPossibleOrphan;
     Shard& owner = shard.mount().GetShard(id);
     owner.Post([&owner, adopt, id, orphan] { adopt(owner, id, orphan); });
@@ -129,9 +130,9 @@ Task<Status> SendDirectoryRemoval(Shard& shard, RemoveRequest remove) {
 }
 
 // The kernel does not learn of it, as if another mount had removed the name.
-Task<Status> SendRemoval(Shard& shard, RemoveRequest remove) {
+Task<Status> SendRemoval(Shard& shard, pid_t thread_id, RemoveRequest remove) {
   if (remove.is_directory) co_return co_await SendDirectoryRemoval(shard, remove);
-  RemovalTable::Removal removal;
+  RemovalTable::Removal removal{.thread_id = thread_id};
   co_return (co_await RemoveName(shard, removal, remove, /*is_prepared=*/false)).status();
 }
 
@@ -187,7 +188,13 @@ CreateRequest MakeCreateRequest(const Shard& shard, PathReference path, FileType
 }
 
 Task<Result<CreateReply>> SendCreate(Shard& shard, const CreateRequest& create) {
-  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation, co_await ChargeNewFile(shard, create));
+  const Result<QuotaReservation> reservation = co_await ChargeNewFile(shard, create);
+  if (reservation.status().code() == EDQUOT) {
+    // The count may include a file that another mount has just created under this name.
+    const Result<FileInfo> file = co_await shard.link().LookUpPath(create.path);
+    if (file.ok()) co_return MakeSystemError(create.path.path, EEXIST);
+  }
+  SF_CO_RETURN_IF_ERROR(reservation);
   shard.mount().hints().ForgetDirectory(create.path.base);
   co_return co_await shard.link().CallMeta(create);
 }
@@ -292,7 +299,7 @@ Task<Status> RemoveNames(Shard& shard, Request& request, FileId directory, std::
       co_return MakeError(EINVAL, "name={:?} is not a single component, or has an index above {}",
                           name, RemovalMessage::kMaxNameCount - 1);
     }
-    removals.push_back(SendRemoval(shard, remove));
+    removals.push_back(SendRemoval(shard, request.caller().pid, remove));
   }
   ForbidInterruption(request);
   const std::vector<Status> results = co_await WhenAll(std::move(removals));

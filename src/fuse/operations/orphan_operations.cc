@@ -1,11 +1,14 @@
 #include "fuse/operations/orphan_operations.h"
 
+#include "base/run_on_executor.h"
+#include "fuse/callers/call_identity.h"
 #include "fuse/mount.h"
 
 namespace stripeflow::mount {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kHoldPollInterval = 5ms;
 
 Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {
   const ReleaseOrphanRequest release{.session = orphan.session, .file = id};
@@ -14,8 +17,17 @@ Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {
   co_return reply.status();
 }
 
-Task<> AdoptAfterDelay(Shard& shard, FileId id, Orphan orphan) {
-  co_await SleepFor(shard.loop(), kPollInterval);
+Task<> AdoptAfterHolds(Shard& shard, FileId id, Orphan orphan) {
+  RetryTable& retries = shard.mount().retries();
+  do {
+    const std::vector<FileHold> holds = retries.ListHolds(id, shard.loop().Now());
+    for (const FileHold& hold : holds) {
+      const auto check = [hold] { return HasCallEnded(hold.thread_id, hold.call); };
+      const bool has_ended = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
+      if (has_ended) retries.EndHold(hold.thread_id, id, hold.time);
+    }
+    co_await SleepFor(shard.loop(), kHoldPollInterval);
+  } while (!retries.ListHolds(id, shard.loop().Now()).empty());
   AdoptOrphan(shard, id, std::move(orphan));
 }
 
@@ -37,7 +49,7 @@ void AdoptOrphan(Shard& shard, FileId id, Orphan orphan) {
   if (node && node->open_count != 0) {
     node->orphans.push_back(std::move(orphan));
   } else if (!shard.mount().retries().TryRelease(id, shard.loop().Now())) {
-    shard.RunUntilShutdown(AdoptAfterDelay(shard, id, std::move(orphan)));
+    shard.RunUntilShutdown(AdoptAfterHolds(shard, id, std::move(orphan)));
   } else {
     // That shard's connection leads to the service that has just removed the name.
     Shard& sender = shard.mount().GetNamespaceShard();

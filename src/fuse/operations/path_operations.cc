@@ -2,6 +2,7 @@
 
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
+#include "fuse/callers/call_identity.h"
 #include "fuse/callers/caller_intent.h"
 #include "fuse/mount.h"
 #include "fuse/names/moved_directories.h"
@@ -18,8 +19,9 @@ namespace {
 // A lookup must also work while the servers are down.
 constexpr Duration kSizeTimeout = 1s;
 
-bool IsRetrying(Shard& shard, const Request& request) {
-  return shard.mount().retries().IsRetrying(request.caller().pid, shard.loop().Now());
+Task<CallRegisters> FetchCallRegisters(Shard& shard, const Request& request) {
+  return RunOnExecutor(shard.loop(), shard.executor(),
+                       [thread_id = request.caller().pid] { return ReadCallRegisters(thread_id); });
 }
 
 std::optional<FileSnapshot> FindSnapshot(Shard& shard, const Request& request, FileId id) {
@@ -34,19 +36,23 @@ Task<Result<std::uint64_t>> QuerySize(Shard& shard, const FileInfo& info) {
 
 // Returns false if `info` has been deleted, so that its name must be looked up again.
 Task<bool> SaveSnapshot(Shard& shard, const Request& request, const FileInfo& info) {
-  if (!shard.mount().retries().TryHold(info.id, shard.loop().Now())) co_return false;
+  const CallRegisters call = co_await FetchCallRegisters(shard, request);
+  if (info.type == FileType::kRegular &&
+      !shard.mount().retries().TryHold({request.caller().pid, info.id, call, shard.loop().Now()}))
+    co_return false;
   const Result<std::uint64_t> size = co_await QuerySize(shard, info);
   if (size.ok()) {
-    shard.mount().retries().SaveSnapshot(request.caller().pid, {info, *size}, shard.loop().Now());
+    shard.mount().retries().SaveSnapshot(request.caller().pid, {info, *size, call},
+                                         shard.loop().Now());
   }
   co_return size.status().code() != ESTALE;
 }
 
 // Answers as if the call had preceded the deletion. A migrated file lives on in its copy instead.
-Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot) {
-  SF_CO_RETURN_IF_ERROR(co_await shard.link().CallMeta(CheckNotMigratedRequest{snapshot.info.id}));
-  snapshot.info.parent = 0;
-  const fuse_entry_param entry = MakeEntry(snapshot.info, snapshot.size);
+Task<Status> ReplyDeleted(Shard& shard, Request& request, FileInfo info, std::uint64_t size) {
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().CallMeta(CheckNotMigratedRequest{info.id}));
+  info.parent = 0;
+  const fuse_entry_param entry = MakeEntry(info, size);
   request.Reply(fuse_reply_attr, &entry.attr, 0.0);
   co_return Status();
 }
@@ -121,8 +127,16 @@ void RecordLookup(Mount& mount, const PathReference& path, const FileInfo& file)
 
 }  // namespace
 
+Task<bool> IsSnapshotOfCall(Shard& shard, const Request& request,
+                            std::optional<FileSnapshot> snapshot) {
+  if (!snapshot) co_return false;
+  const CallRegisters call = co_await FetchCallRegisters(shard, request);
+  co_return call == snapshot->call;
+}
+
 Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
-  const bool is_retrying = IsRetrying(shard, request);
+  const bool is_retrying =
+      shard.mount().retries().BeginLookup(request.caller().pid, shard.loop().Now());
   bool has_waited = false;
   for (FileId deleted_id = 0;;) {
     TimePoint start_time;
@@ -175,13 +189,18 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
       co_return Status();
     }
   }
-  SF_CO_RETURN_IF_ERROR(co_await WaitForCreation(shard, request, id));
+  SF_CO_ASSIGN_OR_RETURN(const std::optional<FileInfo> created,
+                         co_await WaitForCreation(shard, request, id));
   SF_CO_RETURN_IF_ERROR(co_await VerifyOpenedName(shard, request, id));
   const std::optional<FileSnapshot> snapshot =
       shard.mount().retries().TakeAttributes(request.caller().pid, id, shard.loop().Now());
   const Status status = co_await GetAttributes(shard, request, id, is_for_seek);
-  if (status.code() != ESTALE || !snapshot || is_for_seek) co_return status;
-  co_return co_await ReplyDeleted(shard, request, *snapshot);
+  if (status.code() != ESTALE || is_for_seek) co_return status;
+  // The open has taken effect, so it must not be repeated if another mount deletes the file.
+  if (created) co_return co_await ReplyDeleted(shard, request, *created, /*size=*/0);
+  const bool is_repetition = co_await IsSnapshotOfCall(shard, request, snapshot);
+  if (!is_repetition) co_return status;
+  co_return co_await ReplyDeleted(shard, request, snapshot->info, snapshot->size);
 }
 
 Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
@@ -189,8 +208,10 @@ Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct
   shard.mount().hints().aliases().RecordUse(id);
   const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
   const Status status = co_await SetAttributes(shard, request, id, attributes, fields, handle_id);
-  if (status.code() != ESTALE || !snapshot || handle_id != 0) co_return status;
-  co_return co_await ReplyDeleted(shard, request, *snapshot);
+  if (status.code() != ESTALE || handle_id != 0) co_return status;
+  const bool is_repetition = co_await IsSnapshotOfCall(shard, request, snapshot);
+  if (!is_repetition) co_return status;
+  co_return co_await ReplyDeleted(shard, request, snapshot->info, snapshot->size);
 }
 
 Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id) {
@@ -209,8 +230,12 @@ Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags) {
   SF_CO_ASSIGN_OR_RETURN(JobSettings job, co_await FindCallerJobs(shard, request));
   if (snapshot && !shard.files().Find(id))
     SF_CO_RETURN_IF_ERROR(shard.files().Update(snapshot->info));
-  co_return co_await Open(shard, request, id, flags, std::move(job),
-                          /*accepts_deleted=*/snapshot.has_value());
+  RetryTable& retries = shard.mount().retries();
+  const bool is_held = retries.HasHold(request.caller().pid, id, shard.loop().Now());
+  const ScopeExit end_hold([&] {
+    if (is_held) retries.EndHold(request.caller().pid, id);
+  });
+  co_return co_await Open(shard, request, id, flags, std::move(job), /*accepts_deleted=*/is_held);
 }
 
 Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode,

@@ -1,0 +1,56 @@
+#include "fuse/callers/call_identity.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <functional>
+#include <thread>
+
+#include "base/event_loop.h"
+#include "fuse/callers/caller.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kMinPollInterval = 10us;
+constexpr Duration kMaxPollInterval = 1ms;
+// The kernel estimates the time in user mode, so one tick proves nothing.
+constexpr std::uint64_t kMinUserTickCount = 2;
+
+// The thread may not sleep yet.
+SystemCallInfo ReadWaitingCall(pid_t thread_id) {
+  for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    SystemCallInfo call = ReadSystemCall(thread_id);
+    if (call.kind != CallKind::kRunning) return call;
+    std::this_thread::sleep_for(interval);
+  }
+}
+
+}  // namespace
+
+CallRegisters ReadCallRegisters(pid_t thread_id) { return ReadWaitingCall(thread_id).registers; }
+
+bool IsQueryingName(pid_t thread_id, const std::string& name) {
+  const std::uint64_t address = ReadWaitingCall(thread_id).queried_path_address;
+  if (address == 0) return false;
+  const std::filesystem::path path = ReadPath(thread_id, address);
+  // An entry of /proc/PID/fd leads to a file without a lookup.
+  return !name.empty() && path.filename() == name && path.parent_path().filename() != "fd";
+}
+
+bool HasCallEnded(pid_t thread_id, const CallRegisters& registers) {
+  if (std::ranges::all_of(registers, std::logical_not()))
+    return thread_id != 0 && ::kill(thread_id, 0) != 0 && errno == ESRCH;
+  const std::optional<ThreadState> first_state = ReadThreadState(thread_id);
+  while (true) {
+    const SystemCallInfo call = ReadSystemCall(thread_id);
+    if (call.kind != CallKind::kRunning) return call.registers != registers;
+    const std::optional<ThreadState> state = ReadThreadState(thread_id);
+    if (!first_state || !state ||
+        state->user_tick_count >= first_state->user_tick_count + kMinUserTickCount)
+      return true;
+    std::this_thread::sleep_for(kMaxPollInterval);
+  }
+}
+
+}  // namespace stripeflow::mount
