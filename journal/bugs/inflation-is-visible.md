@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test of the mount.
 
-| Call on a file that is open for writing | Result | Where Linux 6.12 uses the inode's size, without a request |
+| Call on an open file | Result | Where Linux 6.12 uses the inode's size, without a request |
 |---|---|---|
 | `statx` with `AT_STATX_DONT_SYNC` | About 2^63 | `fuse_update_get_attr` |
 | `FIONREAD` after another host's extension | The previous size, until the next poll | `do_vfs_ioctl` |

@@ -10,6 +10,13 @@ set_target_properties(without_ring_setup PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                     ${PROJECT_BINARY_DIR}/tests/bin)
 add_dependencies(sf_mount_test_support without_ring_setup)
 
+# Without open_tree, a mount is like that of a user who may not create a user namespace.
+add_executable(without_open_tree ../installation/without_io_uring.c)
+target_compile_definitions(without_open_tree PRIVATE REFUSED_CALL=SYS_open_tree)
+set_target_properties(without_open_tree PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                   ${PROJECT_BINARY_DIR}/tests/bin)
+add_dependencies(sf_mount_test_support without_open_tree)
+
 # Without fsopen, root's mounts have no backing files, like those of other users.
 add_executable(without_fsopen ../installation/without_io_uring.c)
 target_compile_definitions(without_fsopen PRIVATE REFUSED_CALL=SYS_fsopen)

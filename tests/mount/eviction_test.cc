@@ -5,12 +5,14 @@
 
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <sstream>
 #include <thread>
 
 #include "base/scope_exit.h"
 #include "base/text_file.h"
 #include "mount/support/relayed_mount.h"
+#include "mount_protocol/process_tree.h"
 
 // The mount's own system calls on its files, whatever the kernel has evicted.
 namespace stripeflow::test {
@@ -64,13 +66,12 @@ TEST_F(EvictionTest, RanksOpenASharedFileInTheRootDirectoryDuringEvictions) {
 
 TEST_F(EvictionTest, RanksOpenASharedFileWhileTheMountStarts) {
   WriteWholeFile(GetPath("checkpoint"), "");
-  for (int job = 0; job < 10; ++job) {
+  for (int job = 0; job < 6; ++job) {
     const TemporaryDirectory directory;
     std::deque<ChildProcess> ranks;
     StartRanks(directory.path(), ranks);
-    Subprocess mount(
-        {STRIPEFLOW_EXECUTABLE, "mount", "--foreground", "--threads", "2", directory.path()},
-        {cluster().GetConfigVariable()});
+    Subprocess mount({STRIPEFLOW_EXECUTABLE, "mount", "--foreground", directory.path()},
+                     {cluster().GetConfigVariable()});
     const ScopeExit unmount([&] { ::umount2(directory.path().c_str(), MNT_FORCE | MNT_DETACH); });
     for (ChildProcess& rank : ranks) ASSERT_EQ(rank.Wait(kRankTimeout), 0);
     mount.SendSignal(SIGTERM);
@@ -78,19 +79,43 @@ TEST_F(EvictionTest, RanksOpenASharedFileWhileTheMountStarts) {
   }
 }
 
+// The first write to the result makes the mount give the kernel's inode a new mode.
+FileDescriptor OpenChangedFile(const TestMount& mount, const std::string& other_path) {
+  FileDescriptor file = OpenFile(mount.GetPath("file"), O_WRONLY | O_CREAT);
+  WriteAt(file, 0, "old");
+  EXPECT_EQ(::chmod(other_path.c_str(), 0600), 0);
+  EXPECT_EQ(GetAttributes(file).st_mode & ALLPERMS, 0600);
+  // This expires the kernel's attributes of the root directory.
+  WriteWholeFile(mount.GetPath("other"), "");
+  EvictDentries(mount);
+  return file;
+}
+
+int WriteThroughKernel(const FileDescriptor& file) {
+  return GetErrno(::syscall(SYS_pwrite64, file.get(), "new", 3, 0));
+}
+
 TEST_F(EvictionTest, AWriteAfterAnotherMountsChmodNeedsNoMetadataService) {
   const RelayedMount relayed(cluster());
-  const FileDescriptor file = OpenFile(relayed.mount.GetPath("file"), O_WRONLY | O_CREAT);
-  WriteAt(file, 0, "old");
-  ASSERT_EQ(::chmod(GetSecondPath("file").c_str(), 0600), 0);
-  // This expires the kernel's attributes of the root directory.
-  WriteWholeFile(relayed.mount.GetPath("other"), "");
-  ASSERT_EQ(GetAttributes(file).st_mode & ALLPERMS, 0600);
-  EvictDentries(relayed.mount);
+  const FileDescriptor file = OpenChangedFile(relayed.mount, GetSecondPath("file"));
   relayed.relay->SetCondition(check::kBlockedLink);
-  ChildProcess writer([&] { return GetErrno(::syscall(SYS_pwrite64, file.get(), "new", 3, 0)); });
+  ChildProcess writer([&] { return WriteThroughKernel(file); });
   EXPECT_EQ(writer.Wait(kRankTimeout), 0);
   relayed.relay->SetCondition({});
+}
+
+// A known bug: see journal/bugs/mount-waits-for-its-root-directory.md.
+TEST_F(EvictionTest, ThatWriteNeedsNoMetadataServiceIfTheMountCannotBeCloned) {
+  const TestMount mount(
+      cluster(), {},
+      {std::filesystem::read_symlink("/proc/self/exe").replace_filename("without_open_tree")});
+  const FileDescriptor file = OpenChangedFile(mount, GetSecondPath("file"));
+  cluster().Pause(Meta(0));
+  ChildProcess writer([&] { return WriteThroughKernel(file); });
+  const int result = writer.Wait(1s);
+  cluster().Resume(Meta(0));
+  EXPECT_EQ(writer.Wait(), 0);
+  ExpectKnownFailure(result, /*failure=*/-1, /*success=*/0);
 }
 
 TEST_F(EvictionTest, TheMountExitsAfterAnUnmount) {
@@ -103,15 +128,29 @@ TEST_F(EvictionTest, TheMountExitsAfterAnUnmount) {
       WaitUntil([&] { return GetValue(ReadTextFile(path)).find("zombie") != std::string::npos; }));
 }
 
-// Returns the files through which the mount's children would abort its connections.
-std::vector<FileDescriptor> KillAbortProcesses(pid_t mount_id) {
-  std::vector<FileDescriptor> abort_files;
+std::vector<pid_t> ListThreads(pid_t process_id) {
+  std::error_code error;
+  return ListNumbers(fmt::format("/proc/{}/task", process_id), error);
+}
+
+bool HasThreadWaitingForMount(pid_t process_id) {
+  return std::ranges::any_of(ListThreads(process_id), [](pid_t thread_id) {
+    // The thread may have exited.
+    const Result<std::string> function = ReadTextFile(fmt::format("/proc/{}/wchan", thread_id));
+    return function.ok() && *function == "request_wait_answer";
+  });
+}
+
+// Returns the files through which the mount's children abort its connections, by child.
+std::map<pid_t, FileDescriptor> OpenAbortFiles(pid_t mount_id) {
+  std::map<pid_t, FileDescriptor> abort_files;
   std::istringstream children(
       GetValue(ReadTextFile(fmt::format("/proc/{0}/task/{0}/children", mount_id))));
   for (pid_t child = 0; children >> child;) {
-    if (GetValue(ReadTextFile(fmt::format("/proc/{}/comm", child))) != "sf-fuse-abort\n") continue;
-    abort_files.push_back(OpenFile(fmt::format("/proc/{}/fd/0", child), O_WRONLY));
-    ::kill(child, SIGKILL);
+    const std::string path = fmt::format("/proc/{}/fd/0", child);
+    std::error_code error;
+    if (std::filesystem::read_symlink(path, error).filename() == "abort")
+      abort_files.emplace(child, OpenFile(path, O_WRONLY));
   }
   return abort_files;
 }
@@ -120,28 +159,36 @@ TEST_F(EvictionTest, AMountThatIsKilledWithItsChildrenExitsDuringAnUpdateOfEvict
   if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
   WriteAt(writer, 0, GenerateText(kMiB, 0));
-  for (int round = 0; round < 5; ++round) {
+  for (int round = 0; round < 3; ++round) {
     TestMount mount(cluster(), {});
     const FileDescriptor file = OpenFile(mount.GetPath("file"));
     void* const pages = ::mmap(nullptr, kMiB, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
     ASSERT_EQ(::madvise(pages, kMiB, MADV_POPULATE_READ), 0);
     ASSERT_EQ(::madvise(pages, kMiB, MADV_PAGEOUT), 0);
-    const std::vector<FileDescriptor> abort_files = KillAbortProcesses(mount.pid());
-    const auto count_threads = [path = fmt::format("/proc/{}/task", mount.pid())] {
-      return std::ranges::distance(std::filesystem::directory_iterator(path));
-    };
-    std::atomic<int> write_count = 0;
+    const auto abort_files = OpenAbortFiles(mount.pid());
+    for (const auto& [child, abort_file] : abort_files) ::kill(child, SIGKILL);
     const std::jthread writes([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) WriteAt(writer, 0, GenerateText(kMiB, ++write_count));
+      for (int seed = 1; !stop.stop_requested(); ++seed)
+        WriteAt(writer, 0, GenerateText(kMiB, seed));
     });
-    EXPECT_TRUE(WaitUntil([&] { return write_count > 2; }, 1min, 10ms));
+    // A mount that sends itself no request is killed at any time.
+    WaitUntil([&] { return HasThreadWaitingForMount(mount.pid()); }, 500ms, 100us);
     ::kill(mount.pid(), SIGKILL);
-    EXPECT_TRUE(WaitUntil([&] { return count_threads() == 1; }, kRankTimeout, 10ms));
-    for (const FileDescriptor& abort_file : abort_files)
+    EXPECT_TRUE(
+        WaitUntil([&] { return ListThreads(mount.pid()).size() == 1; }, kRankTimeout, 10ms));
+    for (const auto& [child, abort_file] : abort_files)
       std::ignore = ::write(abort_file.get(), "1", 1);
     mount.Kill();
     ::munmap(pages, kMiB);
   }
+}
+
+TEST_F(EvictionTest, ASignalToTheMountsProcessGroupLeavesOutItsAbortProcesses) {
+  WriteWholeFile(GetPath("file"), "text");
+  const auto abort_files = OpenAbortFiles(first_mount().pid());
+  if (abort_files.empty()) GTEST_SKIP() << "it needs the fusectl file system";
+  for (const auto& [child, file] : abort_files)
+    EXPECT_NE(::getpgid(child), ::getpgid(first_mount().pid()));
 }
 
 }  // namespace

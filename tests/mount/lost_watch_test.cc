@@ -75,11 +75,26 @@ TEST_F(LostWatchTest, ReadsOnAPausedMountWaitForAnExtension) {
   ExpectReadersToSucceed(readers, [this] { first_mount().Resume(); });
 }
 
+// A known bug: see journal/bugs/false-end-of-file.md.
+TEST_F(LostWatchTest, ReadsBesideAnAppenderOnAPausedMountWaitForAnExtension) {
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  const FileDescriptor copy = OpenFile(GetPath("copy"));
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_APPEND);
+  first_mount().Pause();
+  WriteAt(writer, 0, "text");
+  ChildProcess reader([&] {
+    return static_cast<int>(::copy_file_range(file.get(), nullptr, copy.get(), nullptr, 4, 0));
+  });
+  reader.Wait(1s);
+  first_mount().Resume();
+  ExpectKnownFailure(reader.Wait(), /*failure=*/0, /*success=*/4);
+}
+
 TEST_F(LostWatchTest, TheInflationOfAReaderReturnsAfterASeekAndAfterAnAppend) {
   WriteWholeFile(GetSecondPath("file"), "text");
   const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
   ASSERT_EQ(::lseek(file.get(), 0, SEEK_END), 4);
-  EXPECT_TRUE(WaitUntil([&] { return IsInflated(file); }, 20s));
+  ASSERT_TRUE(WaitUntil([&] { return IsInflated(file); }, 20s));
   ASSERT_EQ(::write(OpenFile(GetPath("file"), O_WRONLY | O_APPEND).get(), "+", 1), 1);
   EXPECT_TRUE(WaitUntil([&] { return IsInflated(file); }, 20s));
 }
@@ -106,6 +121,8 @@ TEST_F(LostWatchTest, ReadsBesideAnAppenderWaitWhileTheSizeIsUnknown) {
 TEST_F(LostWatchTest, AnOpenThatOutlastsItsWatchesSeesAnExtension) {
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
   WriteAt(writer, 0, GenerateText(4096, 1));
+  // The mount then knows the size of the inode, so the next open needs only one size query.
+  OpenFile(GetPath("file"), O_RDWR | O_APPEND);
   const ProcessName server = FindHome("file", 1);
   cluster().Pause(server);
   auto copied_size = std::async(std::launch::async, [this] {

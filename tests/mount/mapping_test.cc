@@ -953,18 +953,14 @@ TEST_P(UntracedMappingTest, PinnedPagesSurviveEachCallOnTheirFile) {
 
 TEST_P(UntracedMappingTest, SendfileReturnsNoPaddingIfTheInflationCannotEnd) {
   WriteAt(file_, kMiB, "x");
-  // As during an outage of the metadata service, the mount cannot access its own mount point.
-  const char* const mount_point = first_mount().path().c_str();
-  ASSERT_EQ(::mount("none", mount_point, "tmpfs", 0, nullptr), 0);
-  {
-    const std::jthread queries = RunRepeatedly([&] { GetAttributes(file_); });
-    const std::jthread writes = RunRepeatedly([&] { WriteAt(file_, 0, "x"); });
-    std::this_thread::sleep_for(20ms);
-    const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
-    off_t offset = kMiB;
-    EXPECT_LE(::sendfile(copy.get(), file_.get(), &offset, 4096), 1);
-  }
-  EXPECT_EQ(::umount2(mount_point, MNT_DETACH), 0);
+  // The mount then has no path to the file.
+  ASSERT_EQ(::umount2(first_mount().path().c_str(), MNT_DETACH), 0);
+  const std::jthread queries = RunRepeatedly([&] { GetAttributes(file_); });
+  const std::jthread writes = RunRepeatedly([&] { WriteAt(file_, 0, "x"); });
+  std::this_thread::sleep_for(20ms);
+  const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+  off_t offset = kMiB;
+  EXPECT_LE(::sendfile(copy.get(), file_.get(), &offset, 4096), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Interfaces, UntracedMappingTest,

@@ -45,6 +45,8 @@ FileDescriptor OpenAbortFile(dev_t device) {
 pid_t StartChild(int abort_file, int fuse_descriptor) {
   const pid_t process_id = StartChildProcess("sf-fuse-abort", abort_file, fuse_descriptor);
   if (process_id == 0) ::prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
+  // It must survive a signal to the mount's process group.
+  if (process_id > 0) ::setpgid(process_id, process_id);
   return process_id;
 }
 

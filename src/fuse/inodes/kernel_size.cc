@@ -17,6 +17,8 @@ namespace {
 // A barrier, or a truncation of pages, may wait for a call that waits for a server.
 constexpr Duration kKernelTimeout = 1s;
 constexpr Duration kPollInterval = 2ms;
+// Each sendfile of a file's last page waits this long.
+constexpr Duration kFirstSizeCheckDelay = 500us;
 // A request has 256 pages, and each buffer of a writev takes one.
 constexpr std::uint64_t kMinFullRequestSize = 256;
 constexpr std::size_t kMaxRecentSizeCount = 1024;
@@ -522,7 +524,7 @@ Task<bool> KernelSize::RunUpdate(Update kind, std::optional<std::uint64_t> expec
 
 Task<bool> KernelSize::WaitForUpdate(Promise<bool> result,
                                      std::optional<std::uint64_t> expected_size) {
-  for (Duration interval = kPollInterval; expected_size;
+  for (Duration interval = kFirstSizeCheckDelay; expected_size;
        interval = std::min(2 * interval, kKernelTimeout)) {
     const std::optional<bool> is_updated = co_await result.WaitUntil(access_.loop.Now() + interval);
     if (is_updated) co_return *is_updated;

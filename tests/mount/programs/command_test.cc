@@ -123,6 +123,9 @@ TEST_F(MountCommandTest, AnUnprivilegedUserMountsWritesSeeksAndUnmounts) {
       bin/stripeflow mount point
       trap "fusermount3 -u -z point" EXIT
       echo first > point/file
+      # The mount keeps its hidden directory open, in a user namespace.
+      ! unshare --user --mount true 2> /dev/null ||
+        readlink /proc/[0-9]*/task/*/fd/0 2> /dev/null | grep -q "^/\.\{256\}$" || exit 1
       echo second | bin/stripeflow run -- dd of=point/file bs=6 seek=1 status=none
       tail -c 7 point/file')sh",
                   STRIPEFLOW_EXECUTABLE, config.key_file, config.meta_addresses.at(0)});
