@@ -145,8 +145,10 @@ bool NeedsDomainChange(const ClusterView& view, ServerId server) {
   }
   return std::ranges::any_of(view.servers, [self](const ServerInfo& other) {
     if (other.shard.is_retired) return false;
-    return (other.domain.configured_name == self->domain.configured_name) !=
-           (other.domain.name == self->domain.name);
+    const bool shares_domain = other.domain.name == self->domain.name;
+    if (other.domain.configured_name == self->domain.configured_name) return !shares_domain;
+    // The configured name of an absent server may be that of a host that was replaced or renamed.
+    return shares_domain && self->HasLiveDisk() && other.HasLiveDisk();
   });
 }
 

@@ -80,7 +80,8 @@ std::vector<ServerId> InterleaveDomains(const ClusterView& view, std::vector<Ser
 // The parity of a write over all of `servers`, as a fraction of its data.
 double GetParityFraction(const ClusterView& view, const std::vector<ServerId>& servers);
 
-// Whether `server` shares its domain with other servers than its configuration says.
+// Whether `server` shares its domain with other servers than its configuration says. Only servers
+// with live disks split a domain.
 bool NeedsDomainChange(const ClusterView& view, ServerId server);
 // A change would end the protection that the repair of a lost domain relies on.
 bool CanChangeDomains(const ClusterView& view);

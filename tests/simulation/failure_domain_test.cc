@@ -146,6 +146,52 @@ TEST_F(FailureDomainTest, LostHostIsReplacedByOneWithAnotherName) {
   ExpectEachDomainCanBeLost();
 }
 
+// In the second round, the absent server's configured name differs from its name in force too.
+TEST_F(FailureDomainTest, RebuiltHostIsReplacedDiskByDiskWithoutRegrouping) {
+  config_.rebuild_delay = 0s;
+  scenario_.emplace(config_);
+  WriteFiles();
+  const Revision domain_revision = scenario_->GetView().domain_revision;
+  const auto get_info = [&](ServerId id) { return *scenario_->GetView().FindServer(id); };
+  for (const char* name : {"first-replacement", "second-replacement"}) {
+    for (const ServerId id : {1, 5}) GetServer(id).ReplaceDrive({});
+    const auto is_rebuilt = [&] {
+      return get_info(1).shard.is_rebuilt && get_info(5).shard.is_rebuilt;
+    };
+    ASSERT_TRUE(scenario_->RunUntil(is_rebuilt, 5min, "expected a rebuild"));
+    for (const ServerId id : {1, 5}) {
+      GetServer(id).options().failure_domain = name;
+      GetServer(id).Start();
+      const auto is_repaired = [&] {
+        return get_info(id).HasLiveDisk() && !get_info(id).needs_repair;
+      };
+      ASSERT_TRUE(scenario_->RunUntil(is_repaired, 5min, "expected a repair"));
+      scenario_->RunFor(3s);
+      ASSERT_EQ(scenario_->GetView().domain_revision, domain_revision) << name;
+    }
+  }
+  ExpectEachDomainCanBeLost();
+}
+
+TEST_F(FailureDomainTest, DiskThatMovesSplitsItsDomainOnceTheOtherDiskIsBack) {
+  config_.rebuild_delay = 0s;
+  scenario_.emplace(config_);
+  WriteFiles();
+  GetServer(5).Kill();
+  const auto is_rebuilt = [&] { return scenario_->GetView().FindServer(5)->shard.is_rebuilt; };
+  ASSERT_TRUE(scenario_->RunUntil(is_rebuilt, 5min, "expected a rebuild"));
+  GetServer(1).Kill();
+  GetServer(1).options().failure_domain = "other";
+  GetServer(1).Start();
+  scenario_->RunFor(20s);
+  EXPECT_EQ(scenario_->GetView().CountDomains(), config_.domain_count);
+  GetServer(5).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  WaitForProtection();
+  EXPECT_EQ(scenario_->GetView().CountDomains(), config_.domain_count + 1);
+  ExpectFilesIntact();
+}
+
 TEST_F(FailureDomainTest, FileWithinOneDomainKeepsTheClusterUnprotectedUntilItIsDeleted) {
   config_ = {.server_count = 6, .domain_count = 1};
   scenario_.emplace(config_);
