@@ -16,7 +16,7 @@ class SnapshotFile {
 
   // Returns an empty string if the file is missing or damaged.
   virtual Task<std::string> Load() = 0;
-  // Replaces the contents atomically and durably.
+  // Replaces the contents atomically and durably, also on a full file system.
   virtual Task<Status> Save(std::string snapshot) = 0;
 };
 

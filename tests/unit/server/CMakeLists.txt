@@ -1,1 +1,1 @@
-stripeflow_add_test(server sf_meta sf_server sf_simulator)
+stripeflow_add_test(server sf_meta sf_server sf_simulator sf_test_support)
