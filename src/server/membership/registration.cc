@@ -117,6 +117,13 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
       co_await PrepareDisk(meta.loop(), store, view.settings.cluster_id, options.server_id));
   request.cluster_id = identity.cluster_id;
   request.disk_id = identity.disk_id;
+  // The check of a stale disk can outlast the lease, so a process that has lost its shard does not
+  // repeat it. A rebuilt shard's disk is always stale, and its acting owner serves meanwhile.
+  bool is_verified = request.is_returning;
+  if (const ServerInfo* self = view.FindServer(options.server_id);
+      self != nullptr && self->shard.is_rebuilt && !std::exchange(is_verified, true)) {
+    SF_CO_RETURN_IF_ERROR(co_await store.VerifyAllSegments());
+  }
   SF_CO_ASSIGN_OR_RETURN(RegisterReply reply,
                          co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
   // A returning process knows its last position itself. The query of another follows the
@@ -143,8 +150,7 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
     SF_CO_ASSIGN_OR_RETURN(
         reply, co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
   }
-  // The check can outlast the lease, so a process that has lost its shard does not repeat it.
-  if (reply.disk_state == DiskState::kStale && !request.is_returning) {
+  if (reply.disk_state == DiskState::kStale && !is_verified) {
     SF_CO_RETURN_IF_ERROR(co_await store.VerifyAllSegments());
   }
   SF_CO_RETURN_IF_ERROR(co_await store.Start(identity, reply.incarnation));
