@@ -3,18 +3,29 @@
 //
 // Property: an etcd that lacks an acknowledged change is never confirmed.
 //
+// A second part starts from two failure domains beside a rebuilt one. Any servers of one domain are
+// lost, and any of those return on empty disks.
+//
+// Properties: etcd is confirmed, and changes are acknowledged while both domains have a server.
+//
 // weakened: ACK_AFTER_TIMEOUT     A change is acknowledged without a majority.
 // weakened: CONFIRM_AFTER_TIMEOUT One renewal confirms etcd.
 // weakened: UNWITNESSED_PROPOSAL  A new set takes effect before the old one has saved the proposal.
 // weakened: IGNORE_PROPOSED_SET   The confirmation does not ask the proposed set.
 // weakened: CACHED_SET            A service uses a set that it read before the change.
+// weakened: KEEP_REBUILT_DOMAIN   The rebuilt domain stays in the set.
+// weakened: EQUAL_SERVER_COUNTS   The larger domain has only as many witnesses as the smaller one.
 
 #define SERVER_COUNT 3
 #define MAX_REVISION 5
 
-// Sets of servers are bit masks.
-#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1))
-#define IS_MAJORITY(servers, set) (2 * COUNT((servers) & (set)) > COUNT(set))
+// Sets of servers are bit masks. Bit 3 is the rebuilt server, and bit 4 a second vote of server 0.
+#define REBUILT_SERVER 8
+#define SECOND_VOTE 16
+#define COUNT(set) \
+  (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
+#define VOTES(servers) ((servers) | ((servers) & 1) * SECOND_VOTE)
+#define IS_MAJORITY(servers, set) (2 * COUNT(VOTES(servers) & (set)) > COUNT(set))
 #define SAVERS(revision) ((saved[0] >= revision) + 2 * (saved[1] >= revision) + 4 * (saved[2] >= revision))
 
 #ifdef UNWITNESSED_PROPOSAL
@@ -38,8 +49,29 @@ inline write_record(new_members, new_proposed) {
   last_revision++
 }
 
+// Server 0 is one domain, and servers 1 and 2 are the other.
+#if defined(KEEP_REBUILT_DOMAIN)
+#define SELECTED_SET (3 | REBUILT_SERVER)
+#elif defined(EQUAL_SERVER_COUNTS)
+#define SELECTED_SET 3
+#else
+#define SELECTED_SET (7 | SECOND_VOTE)
+#endif
+
+inline check_loss_in_one_domain() {
+  byte lost, emptied, silent;
+  if :: lost = 1 :: lost = 2 :: lost = 4 :: lost = 6 fi;
+  if :: emptied = 0 :: emptied = lost :: emptied = lost & 2 fi;
+  silent = lost & ~emptied | REBUILT_SERVER;
+  // An empty disk has no evidence, but it saves later changes.
+  assert(!IS_MAJORITY(lost | REBUILT_SERVER, SELECTED_SET) || (silent & SELECTED_SET) == 0);
+  assert((silent & 1) != 0 || (silent & 6) == 6 || IS_MAJORITY(7 & ~silent, SELECTED_SET));
+  lost = 0; emptied = 0; silent = 0
+}
+
 init {
   byte set, old_revision;
+  check_loss_in_one_domain();
   members[0] = 7;
   do
   :: saved[0] = last_revision
@@ -48,7 +80,7 @@ init {
   :: atomic { last_revision < MAX_REVISION ->
        write_record(members[last_revision], proposed[last_revision]) }
   :: atomic { last_revision < MAX_REVISION ->
-       if :: set = 1 :: set = 6 :: set = 7 fi;
+       if :: set = 1 :: set = 6 :: set = 7 :: set = 7 | SECOND_VOTE fi;
        write_record(members[last_revision], set);
        proposal_revision = last_revision;
        set = 0 }

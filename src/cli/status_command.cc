@@ -153,10 +153,14 @@ class StatusCommand final : public Command {
     fmt::print("{}\n{} of {} servers are healthy; {}\n", FormatTable("lllrrrl", rows),
                healthy_count, snapshot.servers.size(), summary);
     if (report.value("redundancy", "none") != "none") {
+      const auto loss_count = report["tolerated_domain_losses"].get<std::size_t>();
+      const bool stops_changes =
+          loss_count != 0 && report["failure_domain_count"].get<std::size_t>() <=
+                                 loss_count + snapshot.settings.parity_count;
       fmt::print(
-          "{} failure domains, of which {} more may be lost; parity adds at least {:.1f}%; {}\n",
-          FormatField(report, "failure_domain_count"),
-          FormatField(report, "tolerated_domain_losses"),
+          "{} failure domains, of which {} more may be lost{}; parity adds at least {:.1f}%; {}\n",
+          FormatField(report, "failure_domain_count"), loss_count,
+          stops_changes ? " (writes and changes of names then wait)" : "",
           100 * report["parity_fraction"].get<double>(),
           report.contains("exposure")
               ? "not protected: " + EscapeControlCharacters(FormatField(report, "exposure"))

@@ -18,6 +18,7 @@
 #include "config/toml_file.h"
 #include "config/units.h"
 #include "protocol/lost_domains.h"
+#include "protocol/meta_witness_messages.h"
 #include "protocol/rebuild_reserve.h"
 #include "protocol/shard_map.h"
 
@@ -246,6 +247,15 @@ void CheckDamage(ClusterMonitor& monitor, const ClusterSnapshot& snapshot,
   }
 }
 
+// It also waits for the replacement of witnesses, so that those of a rebuilt domain have left when
+// the caller reports the cluster as protected.
+void CheckWitnesses(ClusterMonitor& monitor, std::vector<Finding>& findings) {
+  const Status status = monitor.CallMeta(UpdateWitnessesRequest(), kProbeTimeout).status();
+  if (status.code() != kWitnessesDownError) return;
+  findings.push_back({"witnesses", Severity::kError, status.message(),
+                      "start those servers, on empty disks if theirs are lost"});
+}
+
 void CheckMetadataSpace(ClusterMonitor& monitor, std::vector<Finding>& findings) {
   const Result<MetadataSpace> space = monitor.CallMeta(GetMetadataSpaceRequest(), kProbeTimeout);
   if (!space.ok()) {
@@ -284,6 +294,7 @@ std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterS
          "in a new cluster start one, and otherwise mount etcd's disks or restore its backup"});
     return findings;
   }
+  CheckWitnesses(monitor, findings);
   CheckMetadataSpace(monitor, findings);
   CheckBlockedFiles(monitor, snapshot, findings);
   CheckDamage(monitor, snapshot, findings);

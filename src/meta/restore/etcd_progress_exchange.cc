@@ -16,14 +16,11 @@ constexpr Duration kFirstWitnessTimeout = 10s;
 constexpr Duration kMajorityTimeout = 1s;
 
 template <typename Predicate>
-Status MakeMajorityError(WitnessSet members, Predicate is_available, std::string_view problem) {
-  const std::size_t member_count = members.size();
-  std::erase_if(members, is_available);
-  std::vector<std::string> names;
-  for (const ServerId server : members) names.push_back(fmt::format("server {}", server));
+Status MakeMajorityError(const WitnessSet& members, Predicate is_available,
+                         std::string_view problem) {
   return MakeError(kMetaUnavailableError,
-                   "changes of metadata need a majority of {} witnesses, but [{}] {}", member_count,
-                   fmt::join(names, ", "), problem);
+                   "changes of metadata need a majority of {} witnesses, but [{}] {}",
+                   members.size(), FormatWitnesses(members, std::not_fn(is_available)), problem);
 }
 
 }  // namespace

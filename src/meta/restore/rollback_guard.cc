@@ -40,11 +40,8 @@ bool AreRenewalsSufficient(const WitnessRecord& witnesses, std::set<std::uint64_
   }
   const auto is_silent = [&](ServerId id) { return !renewed_ids.contains(id); };
   const auto lacks_evidence = [&](ServerId id) { return is_silent(id) || stale_ids.contains(id); };
-  // A majority has stale disks only if an operator has accepted their loss.
-  const auto may_hide_change = [&](const WitnessSet& members) {
-    return HoldsForMajority(members, lacks_evidence) && std::ranges::any_of(members, is_silent);
-  };
-  return !may_hide_change(witnesses.members) && !may_hide_change(witnesses.proposed_members);
+  return !MayHideChange(witnesses.members, is_silent, lacks_evidence) &&
+         !MayHideChange(witnesses.proposed_members, is_silent, lacks_evidence);
 }
 
 }  // namespace

@@ -44,13 +44,32 @@ std::vector<Servers> ListCandidatesByDomain(const ClusterView& view) {
   std::vector<Servers> domains = GroupByDomain(remaining);
   if (domains.size() > 1) domains = GroupByDomain(servers);
 
-  while (domains.size() > kMinDomainCount && !domains.back().front()->HasLiveDisk()) {
-    domains.pop_back();
-  }
+  // After a rebuild, parity covers the loss of another domain, which must not be the second of
+  // three.
+  const auto is_dispensable = [&](const ServerInfo& best) {
+    return !best.HasLiveDisk() && domains.size() > (best.shard.is_rebuilt ? 1 : kMinDomainCount);
+  };
+  while (is_dispensable(*domains.back().front())) domains.pop_back();
   for (Servers& domain : domains) {
     while (domain.front()->HasLiveDisk() && !domain.back()->HasLiveDisk()) domain.pop_back();
   }
   return domains;
+}
+
+// No half of `domains` is a majority. A domain's only server counts twice if another domain has
+// several, so that the loss of one of those leaves a majority.
+WitnessSet SelectEqualShares(const std::vector<Servers>& domains) {
+  const auto [smallest, largest] = std::ranges::minmax_element(domains, {}, &Servers::size);
+  const std::size_t share =
+      std::clamp<std::size_t>(smallest->size(), std::min<std::size_t>(largest->size(), 2),
+                              std::max<std::size_t>(kMaxWitnessCount / domains.size(), 2));
+  WitnessSet members;
+  for (const Servers& domain : domains) {
+    for (std::size_t index = 0; index < share; ++index)
+      members.push_back(domain[index % domain.size()]->id);
+  }
+  std::ranges::sort(members);
+  return members;
 }
 
 }  // namespace
@@ -58,17 +77,20 @@ std::vector<Servers> ListCandidatesByDomain(const ClusterView& view) {
 WitnessSet SelectWitnesses(const ClusterView& view) {
   const std::vector<Servers> domains = ListCandidatesByDomain(view);
   if (domains.empty()) return {};
+  // Parity covers the loss of half of the domains, after which the others must confirm etcd.
+  if (domains.size() % 2 == 0 && domains.size() <= 2 * GetLossBudget(view))
+    return SelectEqualShares(domains);
   // A majority must remain after the loss of this many domains.
   const std::size_t loss_count = std::min(GetLossBudget(view), (domains.size() - 1) / 2);
   WitnessSet members;
   std::size_t valid_count = 0;
   // Each round takes one server from each domain, so no domain has more than `round` members.
   for (std::size_t round = 1; round <= kMaxWitnessCount; ++round) {
-    const std::size_t min_count = loss_count != 0 ? 2 * loss_count * round + 1 : 2 * round;
+    const std::size_t min_count = 2 * loss_count * round + 1;
     for (const Servers& domain : domains) {
       if (domain.size() < round || members.size() == kMaxWitnessCount) continue;
       members.push_back(domain[round - 1]->id);
-      if (domains.size() == 1 || members.size() >= min_count) valid_count = members.size();
+      if (members.size() >= min_count) valid_count = members.size();
     }
   }
   members.resize(valid_count);

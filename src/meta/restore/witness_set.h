@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "protocol/meta_membership_messages.h"
@@ -11,7 +14,7 @@ namespace stripeflow::meta {
 inline constexpr const char* kWitnessesKey = "/stripeflow/witnesses";  // WitnessRecord.
 inline constexpr std::size_t kMaxWitnessCount = 7;
 
-using WitnessSet = std::vector<ServerId>;  // In increasing order.
+using WitnessSet = std::vector<ServerId>;  // Sorted. A server that occurs twice counts twice.
 
 struct WitnessRecord {
   // Empty until the first confirmation after the creation, an upgrade or an accepted restore.
@@ -26,9 +29,26 @@ bool HoldsForMajority(const WitnessSet& members, Predicate predicate) {
   return 2 * std::ranges::count_if(members, predicate) > std::ssize(members);
 }
 
-// Selects servers of `view`, live ones if they span three failure domains. A loss that parity
-// covers leaves a majority of the result if it leaves most of its domains, and neither of two
-// domains is a majority.
+// Whether only silent members could know of an acknowledged change. A silent member and one on a
+// stale disk lack evidence. A majority has stale disks only if an operator has accepted their loss.
+template <typename SilencePredicate, typename EvidencePredicate>
+bool MayHideChange(const WitnessSet& members, SilencePredicate is_silent,
+                   EvidencePredicate lacks_evidence) {
+  return HoldsForMajority(members, lacks_evidence) && std::ranges::any_of(members, is_silent);
+}
+
+// Selects servers of `view`, live ones if they span three failure domains or the others are
+// rebuilt. A loss that parity covers leaves a majority of the result if it leaves most of its
+// domains, and half of the result if it leaves half of them. Four domains with two parities can get
+// 8 members.
 WitnessSet SelectWitnesses(const ClusterView& view);
+
+// Returns "server 1, server 4" for the `members` for which `predicate` holds.
+template <typename Predicate>
+std::string FormatWitnesses(const WitnessSet& members, Predicate predicate) {
+  std::set<ServerId> ids(members.begin(), members.end());
+  std::erase_if(ids, std::not_fn(predicate));
+  return ids.empty() ? "" : fmt::format("server {}", fmt::join(ids, ", server "));
+}
 
 }  // namespace stripeflow::meta

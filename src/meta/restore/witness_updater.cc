@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "protocol/meta_witness_messages.h"
+
 namespace stripeflow::meta {
 
 Task<Result<EmptyReply>> WitnessUpdater::UpdateWitnesses() {
@@ -21,7 +23,33 @@ Task<Status> WitnessUpdater::UpdateIfOutdated() {
   const WitnessRecord& record = exchange_.witness_record();
   const bool is_outdated = record.members != selected_members_ || !record.proposed_members.empty();
   if (!is_outdated || !exchange_.CheckMajorityIsLive().ok()) co_return Status();
-  co_return (co_await UpdateWitnesses()).status();
+  // A service of another release may select other witnesses, and undo each step.
+  auto step = runner_.Run<bool>(std::bind_front(&WitnessUpdater::AdvanceRecord, this));
+  co_return (co_await step).status();
+}
+
+Task<Status> WitnessUpdater::CheckWitnessesAreLive() {
+  SF_CO_ASSIGN_OR_RETURN(const auto stored,
+                         co_await ReadValue<WitnessRecord>(runner_.store(), kWitnessesKey));
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+  const auto is_down = [&](ServerId id) {
+    const ServerInfo* server = view->FindServer(id);
+    return server == nullptr || !server->HasLiveDisk();
+  };
+  const auto lacks_evidence = [&](ServerId id) {
+    return is_down(id) || view->FindServer(id)->is_degraded;
+  };
+  for (const WitnessSet* members : {&stored.value.members, &stored.value.proposed_members}) {
+    if (!guard_.CheckConfirmed().ok() && MayHideChange(*members, is_down, lacks_evidence)) {
+      co_return MakeError(kWitnessesDownError,
+                          "all calls on names wait for [{}] to confirm that etcd is current",
+                          FormatWitnesses(*members, is_down));
+    }
+  }
+  const WitnessSet& members = stored.value.members;
+  if (members.empty() || HoldsForMajority(members, std::not_fn(is_down))) co_return Status();
+  co_return MakeError(kWitnessesDownError, "changes of names, truncates and locks wait for [{}]",
+                      FormatWitnesses(members, is_down));
 }
 
 Task<Status> WitnessUpdater::PrepareRemoval(Operation& operation, ServerId server) {

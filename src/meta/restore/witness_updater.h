@@ -17,8 +17,10 @@ class WitnessUpdater {
 
   // Fails with kMetaUnavailableError if a majority of the present witnesses does not answer.
   Task<Result<EmptyReply>> UpdateWitnesses();
-  // The same, but it calls etcd only if the cached view and record disagree.
+  // Takes one step of that, if the cached view and record disagree.
   Task<Status> UpdateIfOutdated();
+  // Fails with kWitnessesDownError if calls wait for witnesses that are not live.
+  Task<Status> CheckWitnessesAreLive();
   // Fails with kMetaUnavailableError while the witnesses other than `server` are no live majority.
   Task<Status> PrepareRemoval(Operation& operation, ServerId server);
 

@@ -1,4 +1,5 @@
 #include "meta/restore/witness_set.h"
+#include "protocol/meta_witness_messages.h"
 #include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
 
@@ -200,6 +201,45 @@ TEST_F(WitnessQuorumTest, AnEmptyDiskDoesNotConfirmBesideASilentWitness) {
   EXPECT_TRUE(LookUp("/").ok());
 }
 
+TEST_F(WitnessQuorumTest, TheServiceNamesTheWitnessesThatItWaitsFor) {
+  StartWitnesses({10ms, 10ms, 10ms});
+  const auto heartbeats = heartbeats_;
+  StopServers(2);
+  Status status = Call(UpdateWitnessesRequest()).status();
+  EXPECT_EQ(status.code(), kWitnessesDownError);
+  EXPECT_THAT(status.message(), testing::HasSubstr("locks wait for [server 0, server 1]"));
+  RestartServices();
+  status = Call(UpdateWitnessesRequest()).status();
+  EXPECT_THAT(status.message(), testing::HasSubstr("wait for [server 0, server 1] to confirm"));
+  heartbeats_ = heartbeats;
+  simulator_.RunFor(2 * kHeartbeatInterval);
+  EXPECT_EQ(GetCode(UpdateWitnessesRequest()), 0);
+}
+
+TEST(WitnessSetTest, TwoDomainsBesideARebuiltOneTolerateTheLossOfAnyServer) {
+  for (const auto& [first_count, second_count] :
+       {std::pair(1, 1), {1, 2}, {2, 2}, {8, 1}, {3, 8}}) {
+    SCOPED_TRACE(fmt::format("first_count={} second_count={}", first_count, second_count));
+    ClusterView view{.servers = {{.id = 0, .is_live = true, .domain_id = 0}}};
+    view.servers[0].shard = {.acting_owner = 1, .is_rebuilt = true};
+    for (const int server_count : {first_count, second_count}) {
+      const auto domain = static_cast<DomainId>(view.servers.size());
+      for (ServerId id = domain; id < domain + server_count; ++id)
+        view.servers.push_back({.id = id, .is_live = true, .domain_id = domain});
+    }
+    const WitnessSet members = SelectWitnesses(view);
+    for (ServerId lost = 1; lost < view.servers.size(); ++lost) {
+      const auto is_silent = [&](ServerId id) {
+        return id == 0 || view.GetDomain(id) == view.GetDomain(lost);
+      };
+      EXPECT_FALSE(HoldsForMajority(members, is_silent)) << "lost=" << lost;
+      if ((view.GetDomain(lost) == 1 ? first_count : second_count) == 1) continue;
+      EXPECT_TRUE(HoldsForMajority(members, [&](ServerId id) { return id != 0 && id != lost; }))
+          << "lost=" << lost;
+    }
+  }
+}
+
 TEST(WitnessSetTest, NoFailureDomainDecidesAlone) {
   const std::vector<std::vector<std::size_t>> topologies = {
       {1, 1},    {8, 8},       {8, 1},
@@ -222,6 +262,22 @@ TEST(WitnessSetTest, NoFailureDomainDecidesAlone) {
       };
       EXPECT_FALSE(HoldsForMajority(members, is_lost));
       EXPECT_EQ(HoldsForMajority(members, std::not_fn(is_lost)), server_counts.size() >= 3);
+    }
+  }
+}
+
+TEST(WitnessSetTest, WithTwoParitiesNoTwoOfFourDomainsAreAMajority) {
+  for (const ServerId server_count : {4, 5, 7, 8, 16}) {
+    ClusterView view{.settings = {.parity_count = 2}};
+    for (ServerId id = 0; id < server_count; ++id)
+      view.servers.push_back({.id = id, .is_live = true, .domain_id = id % 4});
+    const WitnessSet members = SelectWitnesses(view);
+    for (DomainId first = 0; first < 4; ++first) {
+      EXPECT_TRUE(HoldsForMajority(members, [&](ServerId id) { return id % 4 != first; }));
+      for (DomainId second = 0; second < first; ++second) {
+        const auto is_lost = [&](ServerId id) { return id % 4 == first || id % 4 == second; };
+        EXPECT_FALSE(HoldsForMajority(members, is_lost)) << "server_count=" << server_count;
+      }
     }
   }
 }
