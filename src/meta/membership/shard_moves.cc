@@ -36,8 +36,7 @@ Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache&
   }
   ShardState& state = shard.value.state;
   if (state.acting_owner == kNoServer) {
-    // The last server to return from a common outage must not look like a single failure.
-    if (views.HasRecentRecovery() && !record.is_shut_down) {
+    if (!record.is_shut_down && views.recoveries().MayBeReturning(*view, *view->FindServer(id))) {
       co_return MakeError(ECANCELED, "server={} may be returning with other servers", id);
     }
     shard.value.disk_incarnation = record.incarnation;

@@ -37,9 +37,14 @@ ViewCache::ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSetting
 
 Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetCurrentView(KeyValueStore& store) {
   SF_CO_ASSIGN_OR_RETURN(const auto marker, co_await ReadValue<Marker>(store, kMembershipKey));
-  if (view_->revision >= marker.revision) co_return view_;
+  co_return co_await GetViewThrough(marker.revision);
+}
+
+Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetViewThrough(
+    Revision marker_revision) {
+  if (view_->revision >= marker_revision) co_return view_;
   const Semaphore::Permit permit = co_await reload_mutex_.Acquire();
-  if (view_->revision < marker.revision) SF_CO_RETURN_IF_ERROR(co_await Reload());
+  if (view_->revision < marker_revision) SF_CO_RETURN_IF_ERROR(co_await Reload());
   co_return view_;
 }
 
@@ -116,14 +121,12 @@ Task<Status> ViewCache::Reload() {
   }
   for (const ServerInfo& server : view.servers) {
     const ServerInfo* earlier = view_->FindServer(server.id);
-    if (server.HasLiveDisk() && earlier != nullptr && !earlier->IsActing() && !earlier->is_live) {
-      recovery_end_time_ = clock_.Now() + 2 * kHeartbeatInterval;
-    }
     if (server.HasLiveDisk() && server.incarnation > 1 &&
         (earlier == nullptr || !earlier->HasLiveDisk())) {
       restart_time_ = clock_.Now();
     }
   }
+  recoveries_.NoteView(*view_, view);
   history_.AddView(*view_, view);
   view_ = std::make_shared<const ClusterView>(std::move(view));
   co_return Status();

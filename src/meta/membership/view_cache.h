@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "meta/key_value/operation.h"
+#include "meta/membership/recovery_tracker.h"
 #include "meta/membership/view_history.h"
 
 namespace stripeflow::meta {
@@ -25,6 +26,8 @@ class ViewCache {
   }
   // The same, as of a read from `store`, which may be an operation's snapshot.
   Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView(KeyValueStore& store);
+  // The same, as of a read that has found kMembershipKey at `marker_revision`.
+  Task<Result<std::shared_ptr<const ClusterView>>> GetViewThrough(Revision marker_revision);
   // The cached view, as an update to that of `known_revision` if possible.
   ClusterView MakeUpdate(Revision known_revision) const {
     return history_.MakeUpdate(*view_, known_revision);
@@ -33,15 +36,14 @@ class ViewCache {
   bool HasRestartWithin(Duration duration) const {
     return restart_time_ && clock_.Now() - *restart_time_ < duration;
   }
-  // Whether a disk has just become live again. Others that were down with it may be about to.
-  bool HasRecentRecovery() const { return clock_.Now() < recovery_end_time_; }
+  const RecoveryTracker& recoveries() const { return recoveries_; }
 
  private:
   Task<Status> Reload();
 
   const Clock& clock_;
   std::optional<TimePoint> restart_time_;
-  TimePoint recovery_end_time_;
+  RecoveryTracker recoveries_{clock_};
   KeyValueStore& store_;
   std::shared_ptr<const ClusterView> view_;
   ViewHistory history_;

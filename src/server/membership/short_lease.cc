@@ -51,7 +51,8 @@ Task<> ShortLease::KeepGuarantorsCurrent() {
     sets_.push_back(request.guarantors);
     UpdateLease();
     while (true) {
-      const Result<EmptyReply> reply = co_await meta_.Call(request, loop_.Now() + timeout_);
+      const Result<EmptyReply> reply = co_await meta_.Call(
+          request, loop_.Now() + membership_.view().settings.GetLeaseDuration());
       if (reply.ok()) break;
       co_await SleepFor(loop_, kHeartbeatInterval);
     }
@@ -64,7 +65,8 @@ Task<> ShortLease::KeepGuarantorsCurrent() {
   }
 }
 
-// The next live disks by id, each in a failure domain of its own.
+// The next live disks by id, each in a failure domain of its own. A failover waits for them, so
+// they are in the same or a linked pool.
 ShortLease::GuarantorSet ShortLease::ChooseGuarantors() const {
   const ClusterView& view = membership_.view();
   if (!view.has_failover) return {};
@@ -76,7 +78,8 @@ ShortLease::GuarantorSet ShortLease::ChooseGuarantors() const {
   GuarantorSet guarantors;
   for (std::size_t step = 0; step < view.servers.size(); ++step) {
     const ServerInfo& peer = view.servers[(first_index + step) % view.servers.size()];
-    if (peer.id == self_.server || !peer.HasLiveDisk()) continue;
+    if (peer.id == self_.server || !peer.HasLiveDisk() || !view.MayShareFile(host_server_, peer.id))
+      continue;
     if (!used_domains.insert(domains.GetDomain(peer.id)).second) continue;
     guarantors.push_back({peer.id, peer.incarnation});
     if (guarantors.size() == kMaxGuarantorCount) break;
