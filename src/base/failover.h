@@ -58,7 +58,8 @@ class Failover {
       }
       index = has_failed_over() ? preferred_index_ : (index + 1) % endpoint_count_;
       if (!state.result && (round + 1) % endpoint_count_ == 0) {
-        const Duration backoff = AddJitter(loop_, GetBackoff(round / endpoint_count_));
+        const Duration backoff =
+            AddJitter(loop_, GetBackoff(round / endpoint_count_, state.is_last_error_busy));
         co_await state.changed.WaitUntil(std::min(deadline, loop_.Now() + backoff));
       }
     }
@@ -66,8 +67,12 @@ class Failover {
     co_return Status(ETIMEDOUT, state.last_error);
   }
 
-  // Later calls start with the endpoint at `index`.
-  void Prefer(std::size_t index) { preferred_index_ = index; }
+  // Later calls start with the endpoint at `index`, and the waiting ones follow.
+  void Prefer(std::size_t index) {
+    if (std::exchange(preferred_index_, index) == index) return;
+    ++failover_count_;
+    for (Condition* call : *waiting_calls_) call->NotifyAll();
+  }
 
  private:
   template <typename T>
@@ -78,11 +83,13 @@ class Failover {
     std::vector<bool> is_pending;
     std::optional<Result<T>> result;
     std::string last_error = "no reply";
+    bool is_last_error_busy = false;
     Condition changed;
   };
 
-  static Duration GetBackoff(std::size_t retry_count) {
-    return 10ms * (1 << std::min<std::size_t>(retry_count, 5));
+  // Each refusal takes some time of an endpoint that is overloaded, so it gets fewer retries.
+  static Duration GetBackoff(std::size_t retry_count, bool is_busy) {
+    return 10ms * (1 << std::min<std::size_t>(retry_count, is_busy ? 8 : 5));
   }
 
   template <typename T>
@@ -92,12 +99,10 @@ class Failover {
     state.is_pending[index] = false;
     if (!result.ok() && is_retryable_(result.status())) {
       state.last_error = result.status().message();
+      state.is_last_error_busy = result.status().code() == EBUSY;
     } else if (!state.result) {
       state.result.emplace(std::move(result));
-      if (index != state.first_index && std::exchange(preferred_index_, index) != index) {
-        ++failover_count_;
-        for (Condition* call : *waiting_calls_) call->NotifyAll();
-      }
+      if (index != state.first_index) Prefer(index);
     }
     state.changed.NotifyAll();
   }

@@ -16,9 +16,11 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kHedgeDelay = 400ms;
-constexpr Duration kMaxHedgeDelay = 2s;
+constexpr Duration kMaxHedgeDelay = 6s;
 // A follower loses the proposals that it forwards to a dead leader, and reports that 7 s later.
 constexpr Duration kFirstAttemptTimeout = 1s;
+// The leader forwards nothing. After this time, it reports a failure by itself.
+constexpr Duration kLeaderAttemptTimeout = 7s;
 constexpr Duration kTransactionTimeout = 12s;
 constexpr Duration kMemberPollInterval = 500ms;
 constexpr Duration kMetricsPollInterval = 5s;
@@ -45,7 +47,8 @@ class EtcdStore final : public KeyValueDatabase {
       return client_->Execute(index, transaction, timeout);
     });
     Result<TransactionResult> result = co_await call;
-    if (result.ok() && transaction.has_writes()) write_latency_ = loop_.Now() - start_time;
+    if (result.ok() && transaction.has_writes())
+      write_latency_ = std::max(write_latency_ * 7 / 8, loop_.Now() - start_time);
     co_return result;
   }
 
@@ -99,7 +102,10 @@ class EtcdStore final : public KeyValueDatabase {
     Task<Result<T>> call = failover_.Call<T>(
         [&](std::size_t index) {
           // The timeout grows, so that a slow cluster still makes progress.
-          return send(index, kFirstAttemptTimeout + extra_delay + (loop_.Now() - start_time) / 2);
+          const Duration timeout =
+              kFirstAttemptTimeout + extra_delay + (loop_.Now() - start_time) / 2;
+          return send(index,
+                      index == leader_index_ ? std::max(timeout, kLeaderAttemptTimeout) : timeout);
         },
         start_time + kTransactionTimeout, [&](std::size_t) { return start_time + extra_delay; });
     Result<T> result = co_await call;
@@ -155,6 +161,7 @@ class EtcdStore final : public KeyValueDatabase {
       }
       // A call to a follower takes one more round trip, to the leader.
       if (status.ok() && status->IsLeader()) {
+        leader_index_ = index;
         failover_.Prefer(index);
         co_await ReplaceLeaderIfSlow(index);
       }
@@ -178,7 +185,8 @@ class EtcdStore final : public KeyValueDatabase {
   const std::vector<std::string> addresses_;
   const std::string certificate_directory_;
   Failover failover_;
-  Duration write_latency_{};                          // Of the last write.
+  Duration write_latency_{};                 // The highest of the recent writes.
+  std::optional<std::size_t> leader_index_;  // Of the last member that has claimed to lead.
   std::vector<std::optional<std::uint64_t>> quotas_;  // Of the members that answer.
   std::uint64_t min_quota_ = 0;
   std::vector<std::uint64_t> member_ids_;

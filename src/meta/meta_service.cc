@@ -5,9 +5,11 @@
 #include <functional>
 #include <map>
 
+#include "base/scope_exit.h"
 #include "etcd/log_ordered_store.h"
 #include "etcd/rollback_record.h"
 #include "meta/active_format.h"
+#include "meta/call_limiter.h"
 #include "meta/cluster_settings.h"
 #include "meta/events/event_compactor.h"
 #include "meta/key_value/batching_store.h"
@@ -26,6 +28,7 @@
 #include "meta/namespace/migration_manager.h"
 #include "meta/namespace/request_expiry.h"
 #include "meta/namespace/reservations.h"
+#include "meta/operation_limiter.h"
 #include "meta/placement/pool_updater.h"
 #include "meta/placement/weights.h"
 #include "meta/quota/load_table.h"
@@ -45,9 +48,8 @@ namespace {
 
 constexpr Duration kEventLogInterval = 1s;
 constexpr Duration kStartupRetryDelay = 100ms;
-// Enough to fill the batches in flight. Further calls wait before the store's queues, in which they
-// would delay the maintenance.
-constexpr std::size_t kMaxOperationCount = 4 * BatchingStore::kMaxBatchSize;
+// A renewal that waited for the batches in flight would take half as long again on a slow etcd.
+constexpr Duration kMaxControlQueueTime = 100ms;
 
 // The exceptions lead to the confirmation, or can do no harm on an old etcd.
 template <typename Request, typename... Exceptions>
@@ -58,7 +60,7 @@ constexpr bool kNeedsConfirmedEtcd =
               HeartbeatRequest, PublishPositionRequest, GetFileEventsRequest, RenewSessionRequest,
               AcceptRestoreRequest, ApplyStagedReplacementsRequest, ReportMembershipRequest,
               GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest,
-              GetSupportedFormatsRequest>;
+              GetSupportedFormatsRequest, UpdateWitnessesRequest>;
 
 // The exceptions only read, or write what their sender repeats or the servers' snapshots protect.
 template <typename Request>
@@ -70,9 +72,15 @@ constexpr bool kNeedsWitnesses =
               FileIdFloorRequest, ProgressBarrierRequest, ShutDownRequest, SetDrainingRequest,
               UpdateDomainRequest, ReportSpaceRequest, ReportFreeSpaceRequest,
               ReportUnreachableRequest, OpenSessionRequest, CloseSessionRequest,
-              ReleaseOrphanRequest, UpdateWitnessesRequest, GetClaimRequest, AnswerClaimRequest,
-              ListMountsRequest, ForgetMountRequest, FindMovedFileRequest,
-              GetExtendedAttributesRequest>;
+              ReleaseOrphanRequest, GetClaimRequest, AnswerClaimRequest, ListMountsRequest,
+              ForgetMountRequest, FindMovedFileRequest, GetExtendedAttributesRequest>;
+
+// Leases, open files and failovers depend on the exceptions. A process has few of them in progress.
+template <typename Request>
+constexpr bool kIsUserCall =
+    kIsNoneOf<Request, GetClusterViewRequest, GetRequestEpochRequest, RegisterRequest,
+              HeartbeatRequest, PublishPositionRequest, GetFileEventsRequest, RenewSessionRequest,
+              SetGuarantorsRequest, ShutDownRequest, ReportUnreachableRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -96,8 +104,10 @@ class RunningService final : public MetaService {
         store_(batching_store_),
         space_(loop, database_),
         runner_(loop, store_),
-        control_store_(loop, leased_store_),
+        markers_(leased_store_),
+        control_store_(loop, markers_, kMaxControlQueueTime),
         control_runner_(loop, control_store_),
+        operations_(loop),
         views_(loop, control_store_, settings,
                options.has_failover && settings.redundancy == Redundancy::kParity),
         events_(control_runner_, guard_),
@@ -105,7 +115,7 @@ class RunningService final : public MetaService {
         pools_(runner_, views_, layouts_, options.pool_limits),
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
-        membership_(control_runner_, views_, events_, guard_,
+        membership_(control_runner_, markers_, views_, events_, guard_,
                     GuaranteeRevoker(control_runner_, network, {.secret = options.cluster_key}),
                     options.rebuild_delay),
         restores_(runner_, views_, guard_),
@@ -157,7 +167,8 @@ class RunningService final : public MetaService {
         "read_directory", std::bind_front(ReadDirectory, std::ref(hints_), std::ref(pager_)));
     Route<GetMetadataSpaceRequest>("get_metadata_space",
                                    [this](GetMetadataSpaceRequest) { return GetSpace(); });
-    Route<ListFilesRequest>("list_files", std::bind_front(&RunningService::HandleListFiles, this));
+    RouteCall<ListFilesRequest>("list_files",
+                                std::bind_front(&RunningService::HandleListFiles, this));
     RouteOperation<FileIdFloorRequest>(
         "get_file_id_floor", [this](Operation& operation, const FileIdFloorRequest& request) {
           const Duration max_age = reservations_.GetMaxFloorAge(
@@ -165,7 +176,8 @@ class RunningService final : public MetaService {
           return GetFileIdFloor(runner_.loop(), guard_, max_age, operation, request);
         });
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
-    RouteOperation<GetRequestEpochRequest>("get_request_epoch", GetRequestEpoch);
+    // Clients probe with it while their calls wait.
+    RouteControlOperation<GetRequestEpochRequest>("get_request_epoch", GetRequestEpoch);
     RouteOperation<PrepareCreateRequest>(
         "prepare_create", [this](Operation& operation, const PrepareCreateRequest& request) {
           reservations_.RecordUse(runner_.loop().Now());
@@ -214,14 +226,13 @@ class RunningService final : public MetaService {
                                         std::bind_front(UpdateDomain, std::ref(views_)));
     RouteOperation<ReportSpaceRequest>("report_space", ReportSpace);
     RouteOperation<ReportFreeSpaceRequest>("report_free_space", ReportFreeSpace);
-    RouteOperation<ReportUnreachableRequest>(
+    RouteControlOperation<ReportUnreachableRequest>(
         "report_unreachable",
         std::bind_front(ReportUnreachable, std::ref(views_), std::cref(runner_.loop())));
     RouteOperation<RemoveServerRequest>(
         "remove_server", std::bind_front(&RunningService::RemoveServerAndWitness, this));
-    Route<UpdateWitnessesRequest>("update_witnesses", [this](UpdateWitnessesRequest) {
-      return witnesses_.UpdateWitnesses();
-    });
+    Route<UpdateWitnessesRequest>("update_witnesses",
+                                  [this](UpdateWitnessesRequest) { return UpdateWitnesses(); });
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<PublishPositionRequest>("publish_position",
                                   std::bind_front(PublishPosition, std::ref(control_runner_)));
@@ -313,7 +324,7 @@ class RunningService final : public MetaService {
   // Every service does all maintenance. Each step is conditional, so no leader is needed.
   void StartMaintenance() {
     tasks_.Spawn(Repeat(SpaceLimiter::kPollInterval, [this] { return space_.Poll(); }));
-    tasks_.Spawn(Repeat(RollbackGuard::kPollInterval, [this] { return guard_.Poll(); }));
+    tasks_.Spawn(Repeat(RollbackGuard::kPollInterval, [this] { return PollGuard(); }));
     tasks_.Spawn(Repeat(LeaseTracker::kPollInterval, [this] { return membership_.CheckLeases(); }));
     tasks_.Spawn(Repeat(LeaseTracker::kPollInterval,
                         [this] { return restores_.FinishIfReady(migrations_); }));
@@ -321,8 +332,7 @@ class RunningService final : public MetaService {
         RepeatIfConfirmed(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
     tasks_.Spawn(RepeatIfConfirmed(WitnessUpdater::kPollInterval,
                                    [this] { return witnesses_.UpdateIfOutdated(); }));
-    tasks_.Spawn(
-        RepeatIfConfirmed(kEventLogInterval, [this] { return EventLog::SortNewEvents(store_); }));
+    tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return SortEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(views_.settings().GetLeaseDuration(),
                                    [this] { return event_compactor_.Compact(); }));
@@ -342,11 +352,19 @@ class RunningService final : public MetaService {
     service_->HandleCalls<Request>(
         [this, &counter = call_counters_[name], handler](CallContext& context, Request request) {
           Task<Result<typename Request::Reply>> call = handler(context, std::move(request));
-          return counter.Measure(runner_.loop(),
-                                 kNeedsConfirmedEtcd<Request>
-                                     ? RunIfConfirmed(std::move(call), kNeedsWitnesses<Request>)
-                                     : std::move(call));
+          if (kNeedsConfirmedEtcd<Request>)
+            call = RunIfConfirmed(std::move(call), kNeedsWitnesses<Request>);
+          call = counter.Measure(runner_.loop(), std::move(call));
+          return kIsUserCall<Request> ? RunUserCall(context.session->id(), std::move(call))
+                                      : std::move(call);
         });
+  }
+
+  template <typename Reply>
+  Task<Result<Reply>> RunUserCall(std::uint64_t session_id, Task<Result<Reply>> call) {
+    SF_CO_RETURN_IF_ERROR(user_calls_.BeginCall(session_id));
+    const ScopeExit end_call([&] { user_calls_.EndCall(session_id); });
+    co_return co_await call;
   }
 
   template <typename Reply>
@@ -389,7 +407,7 @@ class RunningService final : public MetaService {
   // `body` has the signature Task<Result<Request::Reply>>(Operation&, const Request&).
   template <typename Request, typename Body>
   void RouteOperation(std::string_view name, Body body) {
-    Route<Request>(name, [this, body](Request request) {
+    RouteCall<Request>(name, [this, body](CallContext& context, Request request) {
       using Reply = typename Request::Reply;
       if constexpr (requires { request.request_id; }) {
         const RequestId id = request.request_id;
@@ -397,10 +415,11 @@ class RunningService final : public MetaService {
         if constexpr (requires { request.caller; }) uid = request.caller ? request.caller->uid : 0;
         if constexpr (std::is_same_v<Request, TruncateRequest>) uid = request.uid;
         return RunWithPermit<Request>(
-            runner_.RunOnce<Reply>(id, BindRequest(body, std::move(request)),
-                                   kIsLimitedBySpace<Request> ? &space_ : nullptr, uid));
+            context, runner_.RunOnce<Reply>(id, BindRequest(body, std::move(request)),
+                                            kIsLimitedBySpace<Request> ? &space_ : nullptr, uid));
       } else {
-        return RunWithPermit<Request>(runner_.Run<Reply>(BindRequest(body, std::move(request))));
+        return RunWithPermit<Request>(context,
+                                      runner_.Run<Reply>(BindRequest(body, std::move(request))));
       }
     });
   }
@@ -413,12 +432,16 @@ class RunningService final : public MetaService {
     });
   }
 
+  // It drops an operation whose caller has gone before its start.
   template <typename Request, typename Reply>
-  Task<Result<Reply>> RunWithPermit(Task<Result<Reply>> operation) {
-    Semaphore::Permit permit;
-    // Clients probe with GetRequestEpochRequest while their mutations wait for a permit.
-    if constexpr (!std::is_same_v<Request, GetRequestEpochRequest>) {
-      permit = co_await operation_permits_.Acquire();
+  Task<Result<Reply>> RunWithPermit(const CallContext& context, Task<Result<Reply>> operation) {
+    const TimePoint arrival_time = runner_.loop().Now();
+    co_await operations_.BeginOperation();
+    const ScopeExit end_operation([this] { operations_.EndOperation(); });
+    constexpr bool kIsMutation = requires(Request request) { request.request_id; };
+    if (!context.session->is_open() ||
+        (kIsMutation && runner_.loop().Now() - arrival_time > kMaxMutationRetryTime)) {
+      co_return MakeError(EBUSY, "the caller has stopped waiting for the call");
     }
     co_return co_await operation;
   }
@@ -440,6 +463,11 @@ class RunningService final : public MetaService {
     co_return reply;
   }
 
+  Task<Result<EmptyReply>> UpdateWitnesses() {
+    SF_CO_RETURN_IF_ERROR(co_await witnesses_.CheckWitnessesAreLive());
+    co_return co_await RunIfConfirmed(witnesses_.UpdateWitnesses(), /*needs_witnesses=*/false);
+  }
+
   Task<Result<EmptyReply>> RemoveServerAndWitness(Operation& operation,
                                                   const RemoveServerRequest& request) {
     SF_CO_RETURN_IF_ERROR(co_await RemoveServer(operation, request));
@@ -448,10 +476,19 @@ class RunningService final : public MetaService {
   }
 
   // The calls that wait for the index take no permits, since every server may be among them.
-  Task<Result<FilePage>> HandleListFiles(ListFilesRequest request) {
+  Task<Result<FilePage>> HandleListFiles(CallContext& context, ListFilesRequest request) {
     if (!request.includes_paths) return layouts_.ListFiles(request);
     return RunWithPermit<ListFilesRequest>(
+        context,
         runner_.Run<FilePage>(BindRequest(std::bind_front(ListFiles, std::ref(pager_)), request)));
+  }
+
+  // The poll passes no queue of this service, so its duration is etcd's latency.
+  Task<Status> PollGuard() {
+    const TimePoint start_time = runner_.loop().Now();
+    const Status status = co_await guard_.Poll();
+    operations_.AdaptLimit(runner_.loop().Now() - start_time);
+    co_return status;
   }
 
   Task<Status> UpdatePlacementWeights() {
@@ -472,6 +509,11 @@ class RunningService final : public MetaService {
     ClusterView copy = views_.MakeUpdate(request.known_revision);
     copy.service_time_ns = runner_.loop().GetUnixTimeNs();
     co_return copy;
+  }
+
+  // Only one service's transaction succeeds, so it must keep up with the operations of several.
+  Task<Status> SortEvents() {
+    return EventLog::SortNewEvents(store_, [this] { return 4 * operations_.limit(); });
   }
 
   Task<Status> TrimEvents() {
@@ -513,11 +555,13 @@ class RunningService final : public MetaService {
   RecordingStore store_;
   SpaceLimiter space_;
   OperationRunner runner_;
+  MarkerTracker markers_;
   // For the leases of servers and sessions, and for what a heartbeat returns. Users' calls never
   // enter these queues.
   BatchingStore control_store_;
   OperationRunner control_runner_;
-  Semaphore operation_permits_{runner_.loop(), kMaxOperationCount};
+  CallLimiter user_calls_;
+  OperationLimiter operations_;
   ViewCache views_;
   EventLog events_;
   EventCompactor event_compactor_;
@@ -588,8 +632,11 @@ Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, 
                                                                MetaServiceOptions options) {
   auto exchange =
       std::make_unique<meta::EtcdProgressExchange>(loop, store, options.expects_progress_keepers);
-  const ServiceOptions service_options{.listen_address = options.listen_address,
-                                       .cluster_key = options.cluster_key};
+  const ServiceOptions service_options{
+      .listen_address = options.listen_address,
+      .cluster_key = options.cluster_key,
+      .max_call_count = 2 * meta::CallLimiter::kMaxCallCount,
+      .max_call_count_per_session = 2 * meta::CallLimiter::kMaxCallCountPerSession};
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));
   // etcd may be waiting for this call. Any other fails until etcd has answered.
   service->HandleCalls<ExchangeEtcdProgressRequest>(

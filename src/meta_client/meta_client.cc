@@ -9,11 +9,10 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kHedgeDelay = 750ms;
-constexpr Duration kProbeInterval = 200ms;
-// After it, a mutation gets a copy even if its service answers probes.
-constexpr Duration kMutationProbeDuration = 5s;
-// Longer than any call takes in a service that is running. The connection is then presumed dead.
-constexpr Duration kAttemptTimeout = 20s;
+// A service that answers probes can still be the only one that is late, as when it is cut off from
+// the witnesses. A call tests that after this time, and after this many times a probe's latency.
+constexpr Duration kMinSpeculationDelay = 5s;
+constexpr int kSpeculationLatencyFactor = 8;
 
 bool IsRetryable(const Status& error) {
   return IsConnectionError(error) || error.code() == kMetaUnavailableError ||
@@ -34,58 +33,65 @@ Task<Result<ByteVector>> DeferHandshakeError(Task<Result<ByteVector>> attempt,
   co_return Status(ENOTCONN, reply.status().message());
 }
 
+std::vector<std::unique_ptr<Channel>> CreateChannels(EventLoop& loop, Network& network,
+                                                     const Credentials& credentials,
+                                                     const std::vector<std::string>& addresses) {
+  std::vector<std::unique_ptr<Channel>> channels;
+  channels.reserve(addresses.size());
+  for (const std::string& address : addresses)
+    channels.push_back(std::make_unique<Channel>(loop, network, credentials, address));
+  return channels;
+}
+
 }  // namespace
 
 MetaClient::MetaClient(EventLoop& loop, Network& network, const Credentials& credentials,
                        const std::vector<std::string>& addresses)
     : loop_(loop),
-      probe_times_(addresses.size()),
+      channels_(CreateChannels(loop, network, credentials, addresses)),
       failover_(loop, addresses.size(), kHedgeDelay, IsRetryable),
       view_fetch_ended_(loop) {
   loop.FillSecureRandom(std::as_writable_bytes(std::span(&client_id_, 1)));
-  for (const std::string& address : addresses) {
-    channels_.push_back(std::make_unique<Channel>(loop, network, credentials, address));
-  }
 }
 
-// A probe reads etcd, and does not wait behind the service's writes. Concurrent calls share it.
-Task<> MetaClient::ProbeService(std::size_t index, TimePoint end_time) {
-  const GetRequestEpochRequest probe;
-  ProbeTimes& times = probe_times_[index];
-  while (loop_.Now() < end_time) {
-    co_await SleepFor(loop_, kProbeInterval);
-    if (loop_.Now() < times.send_time + kProbeInterval) continue;
-    times.send_time = loop_.Now();
-    const Result<RequestEpochReply> reply =
-        co_await channels_[index]->Call(probe, loop_.Now() + kAttemptTimeout);
-    if (reply.ok()) times.response_time = loop_.Now();
+Task<bool> MetaClient::WaitUntilCopyIsDue(std::size_t index, const CallState& call) {
+  const auto is_overtaken = [&](std::size_t other) { return prober_.CheckOvertaken(other, index); };
+  const auto is_overdue = [&](std::size_t other) {
+    return loop_.Now() - call.start_time >=
+           std::max(kMinSpeculationDelay, kSpeculationLatencyFactor * prober_.GetLatency(other));
+  };
+  while (!std::ranges::all_of(call.pending_indexes, is_overtaken)) {
+    if (!has_speculative_copy_ && std::ranges::all_of(call.pending_indexes, is_overdue))
+      co_return true;
+    co_await prober_.WaitForProbe();
   }
+  co_return false;
 }
 
-Task<Result<ByteVector>> MetaClient::SendAttempt(std::size_t index, MessageType type,
-                                                 ByteVector body, TimePoint probe_end_time) {
-  Channel& channel = *channels_[index];
+Task<Result<ByteVector>> MetaClient::SendAttempt(std::size_t index, CallState& call) {
+  bool is_speculative = false;
+  if (!call.pending_indexes.empty()) is_speculative = co_await WaitUntilCopyIsDue(index, call);
+  has_speculative_copy_ |= is_speculative;
+  call.pending_indexes.push_back(index);
+  const ScopeExit end_attempt([&] {
+    if (is_speculative) has_speculative_copy_ = false;
+    std::erase(call.pending_indexes, index);
+  });
   TaskScope probes;
-  if (channels_.size() > 1 && loop_.Now() < probe_end_time)
-    probes.Spawn(ProbeService(index, probe_end_time));
-  const TimePoint deadline = loop_.Now() + kAttemptTimeout;
-  Result<ByteVector> reply = co_await channel.CallEncoded(type, std::move(body), deadline);
-  if (reply.status().code() == ETIMEDOUT) channel.Disconnect("no reply");
-  co_return reply;
+  probes.Spawn(prober_.ProbeRepeatedly(index));
+  co_return co_await channels_[index]->CallEncoded(call.type, call.body, TimePoint::max());
 }
 
 Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector body,
-                                                 TimePoint deadline, Duration probe_duration) {
-  // A copy must still have time to finish.
-  const TimePoint probe_end_time =
-      loop_.Now() + std::min(probe_duration, (std::max(deadline, loop_.Now()) - loop_.Now()) / 4);
+                                                 TimePoint deadline) {
+  CallState state{type, std::move(body), loop_.Now()};
   std::vector<Status> handshake_errors(channels_.size());
   Task<Result<ByteVector>> call = failover_.Call<ByteVector>(
       [&](std::size_t index) {
-        return DeferHandshakeError(SendAttempt(index, type, body, probe_end_time),
-                                   *channels_[index], index, handshake_errors);
+        return DeferHandshakeError(SendAttempt(index, state), *channels_[index], index,
+                                   handshake_errors);
       },
-      deadline, [this](std::size_t index) { return probe_times_[index].response_time; });
+      deadline);
   Result<ByteVector> reply = co_await call;
   if (reply.status().code() != ETIMEDOUT) co_return reply;
   std::vector<std::string> addresses;
@@ -108,8 +114,7 @@ Task<Result<ByteVector>> MetaClient::CallMutation(MessageType type,
   deadline = std::min(deadline, loop_.Now() + kMaxMutationRetryTime);
   while (true) {
     const RequestId id{client_id_, ++last_sequence_, request_epoch_};
-    Result<ByteVector> reply =
-        co_await CallEncoded(type, encode(id), deadline, kMutationProbeDuration);
+    Result<ByteVector> reply = co_await CallEncoded(type, encode(id), deadline);
     if (reply.status().code() != kOutdatedEpochError) co_return reply;
     if (request_epoch_ != id.epoch) continue;
     const GetRequestEpochRequest request;

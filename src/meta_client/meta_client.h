@@ -10,6 +10,7 @@
 #include "base/failover.h"
 #include "base/task.h"
 #include "meta_client/cluster_clock.h"
+#include "meta_client/service_prober.h"
 #include "net/channel.h"
 #include "protocol/extended_attribute_messages.h"
 #include "protocol/meta_messages.h"
@@ -18,10 +19,10 @@ namespace stripeflow {
 
 // The client of the metadata services, for one event loop. Cancel its tasks before destroying it.
 //
-// Every call is retried until `deadline`, across all addresses. A service that is slow to answer
-// keeps its request while the next one gets a copy, so a paused service costs a fraction of a
-// second. A mutation that is only queued, in a service that answers probes, gets no copy at first.
-// After ETIMEDOUT a mutation may or may not have been applied.
+// Every call is retried until `deadline`, across all addresses. A service that has stopped keeps
+// its request while the next one gets a copy, which costs a fraction of a second. A call that is
+// late because of etcd or a queue gets no copy, except for one call at a time. After ETIMEDOUT a
+// mutation may or may not have been applied.
 class MetaClient {
  public:
   // `addresses` must not be empty.
@@ -75,17 +76,18 @@ class MetaClient {
   void UpdateView(ClusterView view);
 
  private:
-  // Of the latest probes of one service.
-  struct ProbeTimes {
-    TimePoint send_time = TimePoint::min();
-    TimePoint response_time = TimePoint::min();
+  struct CallState {
+    MessageType type = 0;
+    ByteVector body;
+    TimePoint start_time;
+    std::vector<std::size_t> pending_indexes;  // Of the services that have the request.
   };
 
-  Task<Result<ByteVector>> CallEncoded(MessageType type, ByteVector body, TimePoint deadline,
-                                       Duration probe_duration = {});
-  Task<Result<ByteVector>> SendAttempt(std::size_t index, MessageType type, ByteVector body,
-                                       TimePoint probe_end_time);
-  Task<> ProbeService(std::size_t index, TimePoint end_time);
+  Task<Result<ByteVector>> CallEncoded(MessageType type, ByteVector body, TimePoint deadline);
+  Task<Result<ByteVector>> SendAttempt(std::size_t index, CallState& call);
+  // Waits until the service at `index` may get a copy. Returns true for a speculative one, whose
+  // original is in a service that still answers probes.
+  Task<bool> WaitUntilCopyIsDue(std::size_t index, const CallState& call);
   Task<Result<ByteVector>> CallMutation(MessageType type, Function<ByteVector(RequestId)> encode,
                                         TimePoint deadline);
   Task<Result<EntryVersion>> ReadEntryVersion(PathReference path, TimePoint deadline);
@@ -93,8 +95,9 @@ class MetaClient {
 
   EventLoop& loop_;
   ClusterClock clock_{loop_};
-  std::vector<std::unique_ptr<Channel>> channels_;
-  std::vector<ProbeTimes> probe_times_;
+  const std::vector<std::unique_ptr<Channel>> channels_;
+  ServiceProber prober_{loop_, channels_};
+  bool has_speculative_copy_ = false;
   Failover failover_;
   std::uint64_t client_id_ = 0;
   std::uint64_t last_sequence_ = 0;

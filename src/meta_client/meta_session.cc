@@ -108,15 +108,17 @@ Task<Status> MetaSession::WaitForLock(FileId file, FileLock lock, TimePoint dead
 Task<> MetaSession::RenewUntilClosed(SessionId session) {
   RenewSessionRequest request{.session = session};
   bool has_new_probe = false;
+  TimePoint send_time = loop_.Now();
   // A restore of etcd can bring a deleted session back, with its orphans.
   for (bool is_deleted = false; renewed_sessions_.contains(session);) {
     if (!has_new_probe) {
-      co_await SleepFor(loop_, is_deleted ? lease_duration_ / 2
-                                          : std::min(2 * kHeartbeatInterval, lease_duration_ / 4));
+      const Duration interval =
+          is_deleted ? lease_duration_ / 2 : std::min(2 * kHeartbeatInterval, lease_duration_ / 4);
+      co_await SleepUntil(loop_, send_time + interval);
     }
-    const TimePoint send_time = loop_.Now();
+    send_time = loop_.Now();
     const Result<RenewSessionReply> reply =
-        co_await client_.Call(request, send_time + lease_duration_ / 2);
+        co_await client_.Call(request, send_time + lease_duration_);
     has_new_probe = reply.ok() && reply->probe_revision > request.answered_probe_revision;
     if (has_new_probe) request.answered_probe_revision = reply->probe_revision;
     is_deleted = reply.status().code() == kSessionLostError;

@@ -8,6 +8,8 @@
 namespace stripeflow {
 namespace {
 
+constexpr std::size_t kMaxRequestSize = 8 * kMiB;  // etcd's `--max-request-bytes`.
+
 bool ContainsKey(const KeyRange& range, const std::string& key) {
   return range.end.empty() ? key == range.key : key >= range.key && key < range.end;
 }
@@ -22,6 +24,10 @@ Status ValidateTransaction(const Transaction& transaction) {
     return MakeError(EINVAL, "operation_count={} exceeds {}", operation_count,
                      kMaxEtcdOperationCount);
   }
+  std::size_t value_size = 0;
+  for (const Put& put : transaction.puts) value_size += put.value.size();
+  if (value_size > kMaxRequestSize)
+    return MakeError(EINVAL, "value_size={} exceeds {}", value_size, kMaxRequestSize);
   std::set<std::string_view> keys;
   for (const Put& put : transaction.puts) {
     const bool is_deleted = std::ranges::any_of(

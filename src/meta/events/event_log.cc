@@ -12,12 +12,16 @@ namespace {
 // Above the number of events that can share a revision, so that every window makes progress.
 constexpr std::uint32_t kWindowEventCount = 4 * BatchingStore::kMaxBatchSize;
 constexpr std::uint32_t kSortEventCount = 1024;
+// etcd refuses large requests, and a truncate's event grows with the number of the file's servers.
+constexpr std::size_t kMaxSortByteCount = 512 * kKiB;
+// For this long, a reply that could be sent at once waits for the latest events.
+constexpr Duration kMaxReplyDelay = 100ms;
 // The tail keeps the deletion of a whole checkpoint until all servers have read it. Each server
 // that is behind the tail reads all events from etcd.
 constexpr std::size_t kMaxTailMemorySize = 64 * kMiB;
 constexpr Duration kMinTailDuration = 1min;
 constexpr std::size_t kMinTailEventCount = 8192;
-// Heartbeats wait for the tail, so it skips a longer backlog.
+// The readers of new events wait for the tail, so it skips a longer backlog.
 constexpr std::size_t kMaxWindowCountPerExtension = 64;
 // A page ends at the first new revision past this size. The events of one revision add at most the
 // size of one batch, so the page fits kMaxBodySize.
@@ -30,6 +34,14 @@ FileEvent MakeFileEvent(Revision revision, const EventRecord& record) {
     event.update.truncates.back().revision = revision;
   }
   return event;
+}
+
+Status CheckReadPosition(Revision after_revision, Revision last_revision) {
+  if (after_revision < 0) return MakeError(EINVAL, "after_revision={} is negative", after_revision);
+  if (after_revision <= last_revision) return {};
+  return MakeError(kMetaUnavailableError,
+                   "after_revision={} is past the end of the event log at revision={}",
+                   after_revision, last_revision);
 }
 
 }  // namespace
@@ -60,18 +72,21 @@ Task<Result<Revision>> EventLog::ReadAppliedRevision(Function<bool(ServerId)> is
 }
 
 Task<Result<FileEventPage>> EventLog::Read(ServerId server, Revision after_revision) {
-  if (after_revision < 0)
-    co_return MakeError(EINVAL, "after_revision={} is negative", after_revision);
+  if (after_revision >= tail_.start_revision && after_revision < tail_.end_revision) {
+    // A server that waited for etcd once for each page would fall behind a burst.
+    FileEventPage page = BuildPage(tail_, server, after_revision);
+    page.has_more = true;
+    if (page.through_revision < tail_.end_revision || IsEtcdSlow()) co_return page;
+  }
+  const TimePoint start_time = runner_.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(const auto last,
                          co_await ReadValue<Marker>(runner_.store(), kLastEventKey));
-  if (after_revision > last.revision) {
-    co_return MakeError(kMetaUnavailableError,
-                        "after_revision={} is past the end of the event log at revision={}",
-                        after_revision, last.revision);
-  }
+  read_latency_ = runner_.loop().Now() - start_time;
+  SF_CO_RETURN_IF_ERROR(CheckReadPosition(after_revision, last.revision));
   FileEventPage page{.through_revision = after_revision};
   if (after_revision >= last.revision) co_return page;
-  SF_CO_RETURN_IF_ERROR(co_await ExtendTail(last.revision));
+  const Revision min_revision = IsEtcdSlow() ? after_revision + 1 : last.revision;
+  SF_CO_RETURN_IF_ERROR(co_await WaitForTail(min_revision, last.revision, TimePoint::max()));
   if (after_revision >= tail_.start_revision) {
     page = BuildPage(tail_, server, after_revision);
   } else {
@@ -82,9 +97,41 @@ Task<Result<FileEventPage>> EventLog::Read(ServerId server, Revision after_revis
   co_return page;
 }
 
+Task<Result<FileEventPage>> EventLog::ReadFromTail(ServerId server, Revision after_revision,
+                                                   Revision last_revision) {
+  SF_CO_RETURN_IF_ERROR(CheckReadPosition(after_revision, last_revision));
+  FileEventPage page{.through_revision = after_revision};
+  if (after_revision == last_revision) co_return page;
+  const TimePoint deadline = runner_.loop().Now() + kMaxReplyDelay;
+  // After a failure, the server's own request for the events gets the error.
+  std::ignore = co_await WaitForTail(last_revision, last_revision, deadline);
+  if (after_revision >= tail_.start_revision && after_revision < tail_.end_revision)
+    page = BuildPage(tail_, server, after_revision);
+  page.has_more = page.through_revision < last_revision;
+  co_return page;
+}
+
+bool EventLog::IsEtcdSlow() const { return read_latency_ > kMaxReplyDelay; }
+
+Task<Status> EventLog::WaitForTail(Revision min_revision, Revision last_revision,
+                                   TimePoint deadline) {
+  while (tail_.end_revision < min_revision) {
+    if (extension_.size() == 0) {
+      extension_.Spawn(ExtendTail(last_revision), [this](Status status) {
+        extension_status_ = std::move(status);
+        extension_ended_.NotifyAll();
+      });
+    }
+    if (extension_.size() != 0) {
+      const bool has_ended = co_await extension_ended_.WaitUntil(deadline);
+      if (!has_ended) break;
+    }
+    SF_CO_RETURN_IF_ERROR(extension_status_);
+  }
+  co_return Status();
+}
+
 Task<Status> EventLog::ExtendTail(Revision last_revision) {
-  if (tail_.end_revision >= last_revision) co_return Status();
-  const Semaphore::Permit permit = co_await load_mutex_.Acquire();
   for (std::size_t count = 0; tail_.end_revision < last_revision; ++count) {
     SF_CO_ASSIGN_OR_RETURN(Window window, co_await LoadWindow(tail_.end_revision));
     if (count == kMaxWindowCountPerExtension || window.end_revision <= tail_.end_revision) {
@@ -154,18 +201,26 @@ FileEventPage EventLog::BuildPage(const Window& window, ServerId server, Revisio
   return page;
 }
 
-Task<Status> EventLog::SortNewEvents(KeyValueStore& store) {
-  while (true) {
-    const KeyRange range = kNewEvents.GetRange(0, kSortEventCount);
+Task<Status> EventLog::SortNewEvents(KeyValueStore& store, Function<std::size_t()> get_max_count) {
+  for (std::uint32_t limit = kSortEventCount;;) {
+    if (get_max_count) limit = std::min<std::size_t>(limit, get_max_count());
+    const KeyRange range = kNewEvents.GetRange(0, limit);
     SF_CO_ASSIGN_OR_RETURN(RangeResult page, co_await ReadRange(store, range));
     if (page.entries.empty()) co_return Status();
     Operation operation(store, /*is_retry=*/false);
+    std::size_t byte_count = 0;
     for (KeyValue& entry : page.entries) {
+      if (byte_count >= kMaxSortByteCount) {
+        page.has_more = true;
+        break;
+      }
+      byte_count += entry.value.size();
       operation.Watch(entry.key, entry.revision);
       operation.Delete(entry.key);
       operation.transaction().puts.push_back(
           {kEvents.GetKey(entry.revision, kNewEvents.ParseId(entry.key)), std::move(entry.value)});
     }
+    limit = std::min<std::size_t>(kSortEventCount, 2 * operation.transaction().puts.size());
     const Result<Revision> commit = co_await operation.Commit();
     // After a conflict, another service is doing the same work.
     if (IsConflict(commit.status())) co_return Status();

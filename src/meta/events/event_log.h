@@ -16,7 +16,7 @@ class EventLog {
  public:
   // `unbatched_store` is the store below the runner's BatchingStore.
   EventLog(OperationRunner& runner, KeyValueStore& unbatched_store)
-      : runner_(runner), unbatched_store_(unbatched_store), load_mutex_(runner.loop(), 1) {}
+      : runner_(runner), unbatched_store_(unbatched_store), extension_ended_(runner.loop()) {}
 
   void Append(Operation& operation, const EventRecord& event);
   // Extends the log to a new revision, without an event, and returns it.
@@ -29,9 +29,15 @@ class EventLog {
   Task<Result<Revision>> ReadAppliedRevision(Function<bool(ServerId)> is_included);
   // Fails for a server that is ahead of the log, until RollbackGuard has raised the revision.
   Task<Result<FileEventPage>> Read(ServerId server, Revision after_revision);
+  // The same for a log that ends at `last_revision`. It waits for etcd only briefly, so the page
+  // may be empty and have `has_more`.
+  Task<Result<FileEventPage>> ReadFromTail(ServerId server, Revision after_revision,
+                                           Revision last_revision);
 
-  // Moves the new events to their revisions, with transactions of `store`.
-  static Task<Status> SortNewEvents(KeyValueStore& store);
+  // Moves the new events to their revisions, with transactions of `store`. Each has at most
+  // `get_max_count()` events.
+  static Task<Status> SortNewEvents(KeyValueStore& store,
+                                    Function<std::size_t()> get_max_count = {});
   // Deletes the sorted events that every server has applied.
   Task<Result<EmptyReply>> Trim(Operation& operation);
 
@@ -51,15 +57,21 @@ class EventLog {
   };
 
   Task<Result<Window>> LoadWindow(Revision start_revision);
+  // Waits until the tail has `min_revision`, or until `deadline`. The log ends at `last_revision`.
+  Task<Status> WaitForTail(Revision min_revision, Revision last_revision, TimePoint deadline);
   Task<Status> ExtendTail(Revision last_revision);
   void ShortenTail();
+  bool IsEtcdSlow() const;
   static FileEventPage BuildPage(const Window& window, ServerId server, Revision after_revision);
 
   OperationRunner& runner_;
   KeyValueStore& unbatched_store_;
-  Semaphore load_mutex_;
   Window tail_;
   std::size_t tail_memory_size_ = 0;
+  Duration read_latency_{};  // Of the latest read of kLastEventKey in Read.
+  Status extension_status_;  // Of the last ExtendTail.
+  Condition extension_ended_;
+  TaskScope extension_;  // At most one ExtendTail, which outlasts the call that started it.
 };
 
 }  // namespace stripeflow::meta

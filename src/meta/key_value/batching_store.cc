@@ -91,7 +91,11 @@ Task<Result<TransactionResult>> BatchingStore::Execute(Transaction transaction) 
                                                  : key_reads_;
   const Promise<Result<TransactionResult>> result(loop_);
   queue.requests.push_back({std::move(transaction), result});
-  if (queue.worker_count < kMaxWorkerCount) tasks_.Spawn(DrainQueue(queue));
+  if (queue.worker_count < kMaxWorkerCount) {
+    tasks_.Spawn(DrainQueue(queue));
+  } else if (max_queue_time_ && &queue != &range_reads_ && !queue.is_timed) {
+    tasks_.Spawn(LimitQueueTime(queue));
+  }
   return result.Wait();
 }
 
@@ -100,22 +104,45 @@ Task<> BatchingStore::DrainQueue(Queue& queue) {
   while (true) {
     // Yields, so that the requests of this loop iteration join the batch.
     co_await SleepFor(loop_, Duration::zero());
-    Batch batch;
-    std::size_t operation_count = 0;
-    std::size_t byte_count = 0;
-    while (!queue.requests.empty() && batch.size() < kMaxBatchSize) {
-      operation_count += CountOperations(queue.requests.front().transaction);
-      byte_count += CountValueBytes(queue.requests.front().transaction);
-      const bool is_full =
-          operation_count > kMaxTransactionOperationCount || byte_count > kMaxBatchByteCount;
-      if (is_full && !batch.empty()) break;
-      batch.push_back(std::move(queue.requests.front()));
-      queue.requests.pop_front();
-    }
+    Batch batch = TakeBatch(queue);
     if (batch.empty()) break;
     co_await (this->*queue.execute_batch)(std::move(batch));
   }
   --queue.worker_count;
+}
+
+Task<> BatchingStore::LimitQueueTime(Queue& queue) {
+  queue.is_timed = true;
+  while (!queue.requests.empty()) {
+    co_await SleepFor(loop_, max_queue_time_.value_or(Duration::zero()));
+    Batch batch = TakeBatch(queue);
+    if (!batch.empty()) tasks_.Spawn((this->*queue.execute_batch)(std::move(batch)));
+  }
+  queue.is_timed = false;
+}
+
+BatchingStore::Batch BatchingStore::TakeBatch(Queue& queue) {
+  Batch batch;
+  std::size_t request_count = 0;
+  std::size_t operation_count = 0;
+  std::size_t byte_count = 0;
+  std::set<std::string> single_keys;
+  for (; !queue.requests.empty(); queue.requests.pop_front()) {
+    const Transaction& transaction = queue.requests.front().transaction;
+    // Thousands of clients may read the same key, which costs etcd no more than one of them.
+    const bool is_repeated_read = &queue == &key_reads_ && transaction.reads.size() == 1 &&
+                                  !single_keys.insert(transaction.reads[0].key).second;
+    if (!is_repeated_read) {
+      operation_count += CountOperations(transaction);
+      byte_count += CountValueBytes(transaction);
+      const bool is_full = ++request_count > kMaxBatchSize ||
+                           operation_count > kMaxTransactionOperationCount ||
+                           byte_count > kMaxBatchByteCount;
+      if (is_full && !batch.empty()) break;
+    }
+    batch.push_back(std::move(queue.requests.front()));
+  }
+  return batch;
 }
 
 Task<> BatchingStore::ExecuteReads(Batch batch) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "base/async.h"
@@ -16,7 +17,11 @@ class BatchingStore final : public KeyValueStore {
   // At most this many transactions share a revision.
   static constexpr std::size_t kMaxBatchSize = 256;
 
-  BatchingStore(EventLoop& loop, KeyValueStore& store) : loop_(loop), store_(store) {}
+  // With `max_queue_time`, a write or a read of keys waits no longer than that for the batches in
+  // flight. Each of the two kinds then starts at most one further batch in that time.
+  BatchingStore(EventLoop& loop, KeyValueStore& store,
+                std::optional<Duration> max_queue_time = std::nullopt)
+      : loop_(loop), store_(store), max_queue_time_(max_queue_time) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
 
@@ -31,9 +36,12 @@ class BatchingStore final : public KeyValueStore {
     Task<> (BatchingStore::*execute_batch)(Batch);
     std::deque<Request> requests;
     std::size_t worker_count = 0;
+    bool is_timed = false;  // LimitQueueTime is running.
   };
 
   Task<> DrainQueue(Queue& queue);
+  Task<> LimitQueueTime(Queue& queue);
+  Batch TakeBatch(Queue& queue);
   Task<> ExecuteReads(Batch batch);
   Task<> ExecuteWrites(Batch batch);
   // For the members of a merged write that was not applied.
@@ -42,6 +50,7 @@ class BatchingStore final : public KeyValueStore {
 
   EventLoop& loop_;
   KeyValueStore& store_;
+  const std::optional<Duration> max_queue_time_;
   Queue key_reads_{&BatchingStore::ExecuteReads};
   // They take two round trips and may be long, so lookups do not wait for them.
   Queue range_reads_{&BatchingStore::ExecuteReads};

@@ -125,9 +125,11 @@ Task<Result<bool>> WriteDownState(Operation& operation, ServerId id, Revision le
 
 }  // namespace
 
-Membership::Membership(OperationRunner& runner, ViewCache& views, EventLog& events,
-                       RollbackGuard& guard, GuaranteeRevoker revoker, Duration rebuild_delay)
+Membership::Membership(OperationRunner& runner, MarkerTracker& markers, ViewCache& views,
+                       EventLog& events, RollbackGuard& guard, GuaranteeRevoker revoker,
+                       Duration rebuild_delay)
     : runner_(runner),
+      markers_(markers),
       views_(views),
       events_(events),
       guard_(guard),
@@ -182,6 +184,11 @@ Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
 
 Task<Result<HeartbeatReply>> Membership::TryHeartbeat(Operation& operation,
                                                       const HeartbeatRequest& request) {
+  // A heartbeat that its server has given up must not keep conflicting with the next one.
+  if (operation.is_retry()) {
+    co_return MakeError(kMetaUnavailableError, "the lease of server={} was changed concurrently",
+                        request.server);
+  }
   HeartbeatReply reply{.generation = guard_.generation(), .lease_revision = kCommitRevision};
   SF_CO_RETURN_IF_ERROR(
       co_await guard_.CheckWitness(operation.store(), request.server, request.witness));
@@ -208,11 +215,14 @@ Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connectio
   SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply, co_await renewal);
   if (last_renewals_.contains(connection_id))
     last_renewals_[connection_id] = {request.server, reply.lease_revision};
-  // Read after the renewal, so that the view has every registration that preceded it.
-  auto view_task = views_.GetCurrentView();
+  // As of the renewal, so that the view has every registration that preceded it.
+  SF_CO_ASSIGN_OR_RETURN(const MarkerRevisions markers,
+                         co_await markers_.ReadMarkers(reply.lease_revision));
+  auto view_task = views_.GetViewThrough(markers.view_revision);
   view_task.Start();
-  SF_CO_ASSIGN_OR_RETURN(reply.events,
-                         co_await events_.Read(request.server, request.events_after_revision));
+  SF_CO_ASSIGN_OR_RETURN(
+      reply.events, co_await events_.ReadFromTail(request.server, request.events_after_revision,
+                                                  markers.event_revision));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await view_task);
   if (view->revision > request.known_view_revision)
     reply.view = views_.MakeUpdate(request.known_view_revision);

@@ -5,6 +5,7 @@
 #include "meta/events/event_log.h"
 #include "meta/membership/guarantees.h"
 #include "meta/membership/lease_tracker.h"
+#include "meta/membership/marker_tracker.h"
 #include "meta/membership/rebuild_timer.h"
 #include "meta/membership/view_cache.h"
 #include "meta/restore/rollback_guard.h"
@@ -14,8 +15,9 @@ namespace stripeflow::meta {
 // The leases and states of the storage servers.
 class Membership {
  public:
-  Membership(OperationRunner& runner, ViewCache& views, EventLog& events, RollbackGuard& guard,
-             GuaranteeRevoker revoker, Duration rebuild_delay);
+  // The writes of `runner` must pass through `markers`.
+  Membership(OperationRunner& runner, MarkerTracker& markers, ViewCache& views, EventLog& events,
+             RollbackGuard& guard, GuaranteeRevoker revoker, Duration rebuild_delay);
 
   Task<Result<RegisterReply>> Register(RegisterRequest request);
   // `connection_id` identifies the connection on which the request arrived.
@@ -45,6 +47,7 @@ class Membership {
   Task<Status> MarkDown(Renewal renewal, bool is_expired);
 
   OperationRunner& runner_;
+  MarkerTracker& markers_;
   ViewCache& views_;
   EventLog& events_;
   RollbackGuard& guard_;

@@ -4,7 +4,8 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr Duration kRetryDelay = 5ms;
-constexpr Duration kSampleTimeout = 2s;
+// A member reports no status while it flushes its database, which can take seconds.
+constexpr Duration kSampleTimeout = 7s;
 
 bool IsChange(const Put& put) {
   return !put.key.starts_with(kServerLeases.prefix) &&

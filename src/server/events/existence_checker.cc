@@ -18,7 +18,7 @@ Task<Status> ExistenceChecker::CheckFile(FileId file) {
     found_files_.insert(file);
   }
   if (!events_.AreEventsLate()) co_return Status();
-  SF_CO_RETURN_IF_ERROR(co_await events_.Synchronize());
+  SF_CO_RETURN_IF_ERROR(co_await events_.WaitForLateEvents());
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await store_.GetFileState(file));
   co_return state.is_deleted ? MakeError(ESTALE, "file={} is deleted", file) : Status();
 }

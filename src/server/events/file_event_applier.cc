@@ -23,7 +23,7 @@ FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, const Options
       has_missed_deletions_(options.has_missed_deletions ||
                             store.GetVariable(Variable::kLostFileIdLimit) != 0),
       on_event_(std::move(on_event)),
-      pass_finished_(meta.loop()) {
+      progressed_(meta.loop()) {
   if (options.max_tombstone_count) {
     tombstones_.emplace(meta, store, server_id_, *options.max_tombstone_count,
                         options.retained_ids);
@@ -35,31 +35,57 @@ void FileEventApplier::Stop() {
   if (tombstones_) tombstones_->Stop();
 }
 
-void FileEventApplier::NotePage(const FileEventPage& page, TimePoint request_time) {
+void FileEventApplier::NoteHeartbeat(const HeartbeatReply& reply, TimePoint request_time) {
+  std::erase_if(revision_bounds_, [&](const RevisionBound& bound) {
+    return bound.time + lease_duration_ < request_time;
+  });
+  revision_bounds_.push_back({request_time, reply.lease_revision});
+  const FileEventPage& page = reply.events;
   if (logged_revision_) return RequestPass();
   if (has_missed_deletions_ || page.horizon > applied_revision_) return RequestPass();
-  if (page.events.empty()) applied_revision_ = std::max(applied_revision_, page.through_revision);
+  AdvanceAppliedRevision(page.events.empty() ? page.through_revision : applied_revision_);
   if (!page.events.empty() || page.has_more) return RequestPass();
   NoteEventsApplied(request_time);
 }
 
+void FileEventApplier::NoteEventsApplied(TimePoint time) {
+  applied_time_ = std::max(applied_time_, time);
+  progressed_.NotifyAll();
+}
+
+void FileEventApplier::AdvanceAppliedRevision(Revision revision) {
+  applied_revision_ = std::max(applied_revision_, revision);
+  for (const RevisionBound& bound : revision_bounds_) {
+    if (bound.revision <= applied_revision_) applied_time_ = std::max(applied_time_, bound.time);
+  }
+  progressed_.NotifyAll();
+}
+
 Task<Status> FileEventApplier::Synchronize() {
-  const TimePoint deadline = meta_.loop().Now() + kSynchronizeTimeout;
+  return SynchronizeUnless([] { return false; });
+}
+
+Task<Status> FileEventApplier::WaitForRevision(Revision revision) {
+  return SynchronizeUnless([this, revision] { return revision <= applied_revision_; });
+}
+
+Task<Status> FileEventApplier::WaitForLateEvents() {
+  return SynchronizeUnless([this] { return !AreEventsLate(); });
+}
+
+Task<Status> FileEventApplier::SynchronizeUnless(Function<bool()> is_done) {
+  if (is_done()) co_return Status();
+  const TimePoint start_time = meta_.loop().Now();
   RequestPass();
   const std::uint64_t request_number = request_count_;
-  while (served_count_ < request_number) {
-    const bool is_notified = co_await pass_finished_.WaitUntil(deadline);
+  while (served_count_ < request_number && applied_time_ <= start_time && !is_done()) {
+    const bool is_notified = co_await progressed_.WaitUntil(start_time + kSynchronizeTimeout);
     if (!is_notified) {
       co_return MakeError(kRetryError, "file events after revision={} are not applied yet",
                           applied_revision_);
     }
   }
   co_return Status();
-}
-
-Task<Status> FileEventApplier::WaitForRevision(Revision revision) {
-  if (revision <= applied_revision_) co_return Status();
-  co_return co_await Synchronize();
 }
 
 void FileEventApplier::RequestPass() {
@@ -73,7 +99,7 @@ Task<> FileEventApplier::RunPasses() {
     const Status status = co_await ApplyNewEvents();
     if (status.ok()) {
       served_count_ = request_count;
-      pass_finished_.NotifyAll();
+      progressed_.NotifyAll();
     } else {
       spdlog::warn("server {}: cannot apply file events: {}", server_id_, status.message());
       co_await SleepFor(meta_.loop(), kRetryDelay);
@@ -105,7 +131,7 @@ Task<Status> FileEventApplier::ApplyEventsAfter(Revision revision) {
     request_time = meta_.loop().Now();
     const GetFileEventsRequest request{server_id_, revision};
     SF_CO_ASSIGN_OR_RETURN(FileEventPage page,
-                           co_await meta_.Call(request, request_time + kSynchronizeTimeout));
+                           co_await meta_.Call(request, request_time + lease_duration_));
     has_more = page.has_more;
     has_missed_deletions_ |= page.horizon > revision;
     const bool has_changes = has_missed_deletions_ || !page.events.empty();
@@ -121,7 +147,7 @@ Task<Status> FileEventApplier::ApplyEventsAfter(Revision revision) {
         AppendVariable(store_, Variable::kLostFileIdLimit, 0);
       }
     }
-    applied_revision_ = std::max(applied_revision_, revision);
+    AdvanceAppliedRevision(revision);
     if (has_changes && !logged_revision_)
       AppendVariable(store_, Variable::kEventRevision, applied_revision_);
   }

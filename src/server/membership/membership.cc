@@ -76,8 +76,9 @@ Task<Status> Membership::SendHeartbeat(bool is_recovered) {
   const HeartbeatRequest request = MakeHeartbeat(is_recovered);
   const Duration lease_duration = view_.settings.GetLeaseDuration();
   const TimePoint send_time = loop_.Now();
+  // A second request would be no faster, and would conflict with this one.
   SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply,
-                         co_await meta_.Call(request, send_time + lease_duration / 2));
+                         co_await meta_.Call(request, send_time + lease_duration));
   witness_.NoteReply(reply);
   heartbeat_position_ = std::max(heartbeat_position_, request.progress.position);
   if (reply.view && reply.view->revision > view_.revision) {
@@ -93,7 +94,7 @@ Task<Status> Membership::SendHeartbeat(bool is_recovered) {
     is_heartbeat_overdue_ = true;
     became_overdue_.NotifyAll();
   });
-  events_.NotePage(reply.events, send_time);
+  events_.NoteHeartbeat(reply, send_time);
   co_return Status();
 }
 

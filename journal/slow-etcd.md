@@ -1,0 +1,45 @@
+# Leases and events on a slow etcd
+
+## Problem
+
+With etcd's disks at 35 to 100 IOPS, a burst of creates or truncates stopped all I/O on open files for 30 to 130 s. The [bug's entry](bugs/slow-etcd-stops-open-files.md) has the three causes.
+A lease lasts 10 s from the sending of a heartbeat, and a server has one in progress. So a heartbeat must take under 5 s, whatever the users do.
+
+All figures are single runs on one busy host, with three members on loop devices, three services, and 20,000 concurrent truncates at 40 IOPS unless stated.
+
+## When to send a copy
+
+| Option | Outcome |
+|---|---|
+| A delay that follows the measured latency | Not built. It needs a cap for paused services and none for a slow etcd, and the first slow call still sends copies. |
+| No copy while the service answers probes | A probe is a read of etcd, and is late too. |
+| **A copy only if another service answers a later probe first** | Chosen. A slow etcd delays all services alike, so it needs no estimate. With a lead of only 500 ms, latencies of 1 to 2 s still gave 10,510 executions for 6,000 simulated calls, so the lead must also be twice the probe's latency. |
+
+A service can answer probes and still be the only one that is late, as when it is cut off from the witnesses. One call of each client at a time therefore sends a copy after 5 s, and later calls follow the faster service.
+
+## The load on etcd
+
+With fewer round trips and no copies, heartbeats took 1.5 s at first, and then 8 to 26 s. The cause is etcd's compaction. It flushes the database after every 1,000 revisions, live ones included, and applies
+transactions for only 10 ms in between (`scheduleCompaction` in `mvcc/kvstore_compaction.go`). Each flush took 0.6 s, so every large transaction in progress cost all others one flush.
+
+| Option | Longest stall | Note |
+|---|--:|---|
+| 1,024 operations for each service, as before | over 127 s | 120 to 300 truncates a second |
+| `--experimental-compaction-batch-limit=10000`, and the next row | 27 s | Flushes of 3 to 4 s delayed the log's, and caused elections |
+| The same with `--backend-batch-interval=500ms` | 24 s | The same |
+| Halve the operations above a latency of 1.25 s, and raise them below | 21 s | The limit is high when a compaction starts, and falls too late |
+| **A limit that falls with the square of the latency above 150 ms** | 5.4 s | 60 truncates a second |
+
+## Bounds of the repeated work
+
+| Work | Bound |
+|---|---|
+| Copies of a call | One for each service that has been overtaken, and one further call of a client |
+| Probes | One in progress for each client and service; a service merges any number of them into one read |
+| Retries of a call | One round of the services in 320 ms, or in 2.6 s after `EBUSY` |
+| Heartbeats, renewals of sessions, changes of guarantors | One in progress, for a whole lease. A service does not repeat a heartbeat after a conflict |
+| Waiting calls of users | 65,536; dropped when their connection has closed, and mutations after 2 minutes |
+| Loads of the event log's tail | One in progress for each service |
+| Copies of a transaction | After three times the recent highest latency, up to 6 s |
+
+A call whose caller has timed out on a connection that stays open still runs, since the protocol cannot cancel it.

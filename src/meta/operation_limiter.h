@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "base/async.h"
+#include "meta/key_value/batching_store.h"
+
+namespace stripeflow::meta {
+
+// Bounds the operations of users that run at once, and starts the others in their order of arrival.
+//
+// etcd applies all transactions in one sequence, so each renewal of a lease waits for the
+// operations in progress. While it compacts, it applies only for 10 ms between two flushes of its
+// database. The limit therefore falls with etcd's speed, before the renewals are late.
+class OperationLimiter {
+ public:
+  // Enough to fill the batches in flight. Further operations would wait in the store's queues, and
+  // delay the maintenance.
+  static constexpr std::size_t kMaxOperationCount = 4 * BatchingStore::kMaxBatchSize;
+
+  explicit OperationLimiter(EventLoop& loop) : loop_(loop) {}
+
+  std::size_t limit() const { return limit_; }
+  // Call EndOperation afterwards. Cancel it only together with all other operations.
+  Task<> BeginOperation();
+  void EndOperation();
+  // Takes the latency of a small transaction.
+  void AdaptLimit(Duration latency);
+
+ private:
+  void StartWaiters();
+
+  EventLoop& loop_;
+  Duration latency_{};  // A moving average.
+  std::size_t limit_ = kMaxOperationCount;
+  std::size_t running_count_ = 0;
+  std::deque<Promise<bool>> waiters_;
+};
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,72 @@
+#include "simulation/scenario.h"
+
+// Times are virtual, so these tests can bound them on any machine.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kContents = {0, 8 * kStripeSize};
+
+class SlowEtcdScenarioTest : public testing::Test {
+ protected:
+  SlowEtcdScenarioTest() { scenario_.Write(file_, kContents); }
+
+  // A transaction then takes from one to two times `latency`.
+  void SetEtcdLatency(Duration latency) {
+    for (const auto& meta : scenario_.metas())
+      meta->etcd_options() = {.min_latency = latency, .max_latency = latency};
+  }
+
+  void ExpectOpenFileToWorkFor(Duration duration) {
+    const TimePoint end_time = scenario_.simulator.Now() + duration;
+    while (scenario_.simulator.Now() < end_time) {
+      const Duration call_time = scenario_.MeasureTime([&] {
+        scenario_.Write(file_, kContents);
+        scenario_.Read(file_, kContents);
+      });
+      ASSERT_LT(call_time / 1ms, 500);
+      scenario_.RunFor(200ms);
+    }
+  }
+
+  // Truncates a file that has no data, and that the history does not know, again and again.
+  Task<> TruncateRepeatedly(FileInfo file) {
+    MetaClient& meta = scenario_.control_meta();
+    TruncateRequest request{.file = file.id};
+    for (const ServerId server : file.layout.servers)
+      request.versions.push_back(MakeStamp(1, server));
+    while (true) {
+      const Result<TruncateReply> reply = co_await meta.Call(request, TimePoint::max());
+      if (!reply.ok() || !reply->is_committed) break;
+      request.expected_revision = reply->last_truncate.revision;
+      ++truncate_count_;
+    }
+    ADD_FAILURE() << "the truncate of file=" << file.id << " has failed";
+  }
+
+  Scenario scenario_{{.meta_count = 3, .lease_duration = 10s, .failover_timeout = 3s}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  std::size_t truncate_count_ = 0;
+};
+
+TEST_F(SlowEtcdScenarioTest, OpenFileWorksWhileTransactionsTakeSeconds) {
+  scenario_.RunFor(3s);
+  SetEtcdLatency(1s);
+  ExpectOpenFileToWorkFor(2min);
+}
+
+TEST_F(SlowEtcdScenarioTest, OpenFileWorksDuringABurstOfTruncates) {
+  std::vector<Task<Result<CreateReply>>> creates;
+  while (creates.size() < 1000) {
+    const CreateRequest request{.path = {.path = fmt::format("/rank-{}", creates.size())}};
+    creates.push_back(scenario_.control_meta().Call(request, TimePoint::max()));
+  }
+  const std::vector<Result<CreateReply>> replies = scenario_.Run(WhenAll(std::move(creates)));
+  SetEtcdLatency(200ms);
+  TaskScope ranks;
+  for (const Result<CreateReply>& reply : replies) ranks.Spawn(TruncateRepeatedly(reply->file));
+  ExpectOpenFileToWorkFor(25s);
+  EXPECT_GT(truncate_count_, 10'000);
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
