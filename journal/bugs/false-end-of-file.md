@@ -5,7 +5,7 @@
 | Trigger | Cause | Fix |
 |---|---|---|
 | The reader's mount is paused. | The writer waits only 1 s for it, and the inode of a file that was open only for reading had the real size. | Every open inode is inflated, so these calls reach the mount and wait. |
-| The mount is cut off, and has the file open with `O_APPEND`. | That forbade the inflation for a lost watch. | It no longer does if the file is also open for reading. An append needs the servers anyway, and is restarted. The inflation ends with the next size query. |
+| The mount is cut off, and has the file open with `O_APPEND`. | That forbade the inflation for a lost watch. | It no longer does if the file is also open for reading, and the mount can restart its appenders. An append needs the servers anyway. The inflation ends with the next size query. |
 | An `open` waits over 2 s for a server. | The watches at the other servers had expired. | The first open trusts only a query that began in the last second. |
 | The mount's connection closes. Found by reading the code. | The server dropped the notice. | That watcher counts as silent, as for pages. |
 
@@ -15,7 +15,7 @@ Inflating only for `O_DIRECT` would have left `copy_file_range` wrong. A second 
 
 - `SEEK_END`, and `sendfile` of the last page, must first end the inflation. The table is for an `open`, one call and a `close` of a file of 5,000 bytes, in two alternating runs at a load average of about 100.
 - `statx` with `AT_STATX_DONT_SYNC` now shows the [inflated size](inflation-is-visible.md) of every open file. So does a loop device, on kernels that take its size from the inode.
-- An append that the mount cannot restart gets `ESTALE` once if it starts while the size is unknown.
+- An append gets `ESTALE` once if it starts while the size is unknown, and is the first of the open file that the mount cannot restart.
 - The first extension within 3 s of a watcher's exit waits 1 s.
 
 | Call | Least time before, ms | After | The mount's CPU time before, ms | After |
@@ -26,6 +26,8 @@ Inflating only for `O_DIRECT` would have left `copy_file_range` wrong. A second 
 
 **Open.** A paused mount still has the old size while the inode cannot be inflated: the host has the file open for appending, has its last page cached, has a lone writer under `ulimit -f`, or is within a millisecond of `SEEK_END`.
 After `SEEK_END`, a read-only mount stays in that state until the last close. Appends and cached pages need the real size, and the kernel has only one.
-An appender under `ulimit -f` also keeps a mount that is cut off from inflating, since it would get `SIGXFSZ`. `LostWatchTest.ReadsBesideAnAppenderOnAPausedMountWaitForAnExtension` expects the failure.
+A mount that is cut off has the old size beside an appender under `ulimit -f`, which would get `SIGXFSZ`, or one that it cannot restart. My first version inflated there too,
+and a model-run test showed that a pause of 1.5 s then failed 4 of 4 plain appends under `strace`. A mount [without a clone](mount-waits-for-its-root-directory.md) does not inflate for readers.
+`LostWatchTest.ReadsBesideAnAppenderOnAPausedMountWaitForAnExtension` expects the failure.
 
 **Tests.** `LostWatchTest` and `SizeWatchTest.ASizeWatcherWithAClosedConnectionCountsAsSilent`.

@@ -17,7 +17,8 @@ Each path walk sends one before it takes the lock.
 | Invented attributes for the mount's first `getattr` of the root | Not built. The kernel would discard the other callers' replies, and check their access against the invented mode. |
 | **A descriptor on a detached clone of the mount** | Chosen. A mount without `CAP_SYS_ADMIN` makes the clone in a user namespace. |
 
-**Cost.** One thread. The clone keeps the file system alive, so that thread reads the mount table after each change, and closes the clone once the mount is gone.
+**Cost.** One thread. The clone keeps the file system alive, so that thread reads the mount table after each change, and closes the clone once the mount is gone and its last file is closed.
+My first version closed it at once, so `SEEK_END` failed after `umount -l` without ptrace access.
 
 **Open.** A mount without `CAP_SYS_ADMIN`, on a host that forbids user namespaces, cannot make the clone and still walks through its root.
 `EvictionTest.ThatWriteNeedsNoMetadataServiceIfTheMountCannotBeCloned` expects the failure.

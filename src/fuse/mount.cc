@@ -132,6 +132,7 @@ Status Mount::MountSession() {
                  .device = device,
                  .mount_point = mount_point,
                  .hidden_directory = hidden_mount_->path(),
+                 .hidden_mount = hidden_mount_->token(),
                  .flush_takes_lock = kernel.flush_takes_lock};
   abort_process_.emplace(
       connection_.device,

@@ -100,6 +100,7 @@ TEST_F(LostWatchTest, TheInflationOfAReaderReturnsAfterASeekAndAfterAnAppend) {
 }
 
 TEST_F(LostWatchTest, ReadsBesideAnAppenderWaitWhileTheSizeIsUnknown) {
+  if (::geteuid() != 0) GTEST_SKIP() << "restarting an append needs ptrace access";
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
   const FileDescriptor copy = OpenFile(GetPath("copy"));
   WriteAt(writer, 0, GenerateText(4096, 1));
@@ -115,6 +116,44 @@ TEST_F(LostWatchTest, ReadsBesideAnAppenderWaitWhileTheSizeIsUnknown) {
   EXPECT_TRUE(WaitUntil([&] { return !IsInflated(file); }, 20s));
   ASSERT_EQ(::write(appender.get(), "+", 1), 1);
   EXPECT_EQ(::lseek(appender.get(), 0, SEEK_CUR), 8193);
+}
+
+class UntracedLostWatchTest : public LostWatchTest {
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "dropping a capability needs root";
+    LostWatchTest::SetUp();
+  }
+  Arguments GetMountLauncher() const override {
+    return {"setpriv", "--bounding-set", "-sys_ptrace"};
+  }
+};
+
+TEST_F(UntracedLostWatchTest, AnAppendBesideAReaderWaitsWhileTheSizeIsUnknown) {
+  const FileDescriptor appender = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  const ProcessName server = FindHome("file", 1);
+  cluster().Pause(server);
+  EXPECT_FALSE(WaitUntil([&] { return IsInflated(file); }, 1500ms));
+  auto error =
+      std::async(std::launch::async, [&] { return GetErrno(::write(appender.get(), "+", 1)); });
+  cluster().Resume(server);
+  EXPECT_EQ(error.get(), 0);
+}
+
+TEST_F(UntracedLostWatchTest, SeeksSucceedAfterALazyUnmount) {
+  WriteWholeFile(GetSecondPath("file"), "text");
+  WriteWholeFile(GetSecondPath("other"), "text");
+  const FileDescriptor root = OpenFile(first_mount().path(), O_RDONLY);
+  std::optional<FileDescriptor> file = OpenFile(GetPath("file"));
+  ASSERT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", first_mount().path()})));
+  EXPECT_EQ(::lseek(file->get(), 0, SEEK_END), 4);
+  // The mount closes its hidden directory at some time after this.
+  file.reset();
+  for (int round = 0; round < 5; ++round) {
+    std::this_thread::sleep_for(100ms);
+    const FileDescriptor other(::openat(root.get(), "other", O_RDONLY));
+    EXPECT_EQ(::lseek(other.get(), 0, SEEK_END), 4);
+  }
 }
 
 // The descriptor is not inflated, because it may append.

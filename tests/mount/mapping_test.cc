@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstdio>
+#include <filesystem>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -952,15 +953,24 @@ TEST_P(UntracedMappingTest, PinnedPagesSurviveEachCallOnTheirFile) {
 }
 
 TEST_P(UntracedMappingTest, SendfileReturnsNoPaddingIfTheInflationCannotEnd) {
-  WriteAt(file_, kMiB, "x");
-  // The mount then has no path to the file.
-  ASSERT_EQ(::umount2(first_mount().path().c_str(), MNT_DETACH), 0);
-  const std::jthread queries = RunRepeatedly([&] { GetAttributes(file_); });
-  const std::jthread writes = RunRepeatedly([&] { WriteAt(file_, 0, "x"); });
-  std::this_thread::sleep_for(20ms);
-  const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
-  off_t offset = kMiB;
-  EXPECT_LE(::sendfile(copy.get(), file_.get(), &offset, 4096), 1);
+  const TestMount mount(
+      cluster(), {},
+      {"setpriv", "--bounding-set", "-sys_ptrace",
+       std::filesystem::read_symlink("/proc/self/exe").replace_filename("without_open_tree")});
+  const FileDescriptor file = OpenFile(mount.GetPath("padded"));
+  WriteAt(file, kMiB, "x");
+  // This mount reaches its files only through its mount point.
+  const char* const mount_point = mount.path().c_str();
+  ASSERT_EQ(::mount("none", mount_point, "tmpfs", 0, nullptr), 0);
+  {
+    const std::jthread queries = RunRepeatedly([&] { GetAttributes(file); });
+    const std::jthread writes = RunRepeatedly([&] { WriteAt(file, 0, "x"); });
+    std::this_thread::sleep_for(20ms);
+    const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+    off_t offset = kMiB;
+    EXPECT_LE(::sendfile(copy.get(), file.get(), &offset, 4096), 1);
+  }
+  EXPECT_EQ(::umount2(mount_point, MNT_DETACH), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Interfaces, UntracedMappingTest,

@@ -79,6 +79,7 @@ Task<Status> ResolveWrite(Shard& shard, Handle& handle, const Request& request, 
   // Later appends then leave the right file offset.
   if ((call.flags & O_APPEND) != 0 && call.system_call.may_move_file_offset) {
     kernel_size.ForbidInflation();
+    kernel_size.RecordAppender(thread_id, IsSynchronousWrite(call.system_call.kind));
   }
   co_return Status();
 }

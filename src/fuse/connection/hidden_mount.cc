@@ -22,6 +22,7 @@ namespace stripeflow::mount {
 namespace {
 
 constexpr int kRetryIntervalMs = 1000;
+constexpr int kTokenPollIntervalMs = 50;
 // In the thread's descriptor table. Both are /dev/null at first.
 constexpr int kDirectoryDescriptor = 0;
 constexpr int kNullDescriptor = 1;
@@ -75,8 +76,10 @@ void HiddenMount::Run(int root_descriptor, std::promise<std::string> path) {
   const std::string thread = std::filesystem::read_symlink("/proc/thread-self", error);
   // If this process is killed, a lookup ends only when the FUSE device is closed.
   if (root_descriptor >= 0 && !error && KeepOnlyDescriptors({root_descriptor, stop_event_.get()})) {
+    std::shared_ptr<const void> token = std::make_shared<char>();
+    token_ = token;
     path.set_value(fmt::format("/proc/{}/fd/{}", thread, kDirectoryDescriptor));
-    return KeepOpenUntilUnmount(root_descriptor);
+    return KeepOpenUntilUnmount(root_descriptor, std::move(token));
   }
   spdlog::debug("cannot clone the mount, which needs CAP_SYS_ADMIN or a user namespace");
   const std::string public_path = fmt::format("{}/{}", mount_point_, GetHiddenDirectoryName());
@@ -90,7 +93,7 @@ void HiddenMount::EndStart() {
   is_starting_.notify_all();
 }
 
-void HiddenMount::KeepOpenUntilUnmount(int root_descriptor) {
+void HiddenMount::KeepOpenUntilUnmount(int root_descriptor, std::shared_ptr<const void> token) {
   const FileDescriptor mount_table(::open("/proc/self/mountinfo", O_RDONLY));
   std::array<pollfd, 2> events = {{{stop_event_.get(), POLLIN}, {mount_table.get(), POLLPRI}}};
   bool is_open = false;
@@ -104,6 +107,8 @@ void HiddenMount::KeepOpenUntilUnmount(int root_descriptor) {
     ::poll(events.data(), events.size(), is_open ? -1 : kRetryIntervalMs);
   }
   EndStart();
+  token.reset();
+  while (!token_.expired() && ::poll(events.data(), 1, kTokenPollIntervalMs) <= 0) continue;
   ::close(root_descriptor);
   ::dup2(kNullDescriptor, kDirectoryDescriptor);
   // No other thread may get the id in `path_`.

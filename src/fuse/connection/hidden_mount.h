@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <future>
+#include <memory>
 #include <string>
 #include <thread>
 
@@ -28,6 +29,8 @@ class HiddenMount {
   // It is valid in any thread of this process. It leads through the root directory only if the
   // process has no CAP_SYS_ADMIN and may not create a user namespace.
   const std::string& path() const { return path_; }
+  // Its owners keep that path valid after an unmount. It has expired unless there is a clone.
+  std::weak_ptr<const void> token() const { return token_; }
   // Whether the first lookup is still in progress. A failed one is repeated.
   bool is_starting() const { return is_starting_; }
   void WaitUntilStarted() const { is_starting_.wait(true); }
@@ -35,12 +38,13 @@ class HiddenMount {
  private:
   void Run(int root_descriptor, std::promise<std::string> path);
   void EndStart();
-  void KeepOpenUntilUnmount(int root_descriptor);
+  void KeepOpenUntilUnmount(int root_descriptor, std::shared_ptr<const void> token);
 
   const std::string mount_point_;
   const dev_t device_;
   const FileDescriptor stop_event_;
   std::string path_;
+  std::weak_ptr<const void> token_;
   std::atomic<bool> is_starting_ = true;
   std::jthread thread_;
 };

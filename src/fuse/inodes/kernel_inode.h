@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,12 +23,13 @@ class BackingConnection;
 
 // The kernel's side of a mount.
 struct KernelConnection {
-  int descriptor = -1;            // Of /dev/fuse.
-  int cloned_descriptor = -1;     // Only of a BackingConnection. No request is read from it.
-  dev_t device = 0;               // The st_dev of the mount's files.
-  std::string mount_point;        // The original one, which is absolute.
-  std::string hidden_directory;   // See HiddenMount::path.
-  bool flush_takes_lock = false;  // See KernelProperties.
+  int descriptor = -1;           // Of /dev/fuse.
+  int cloned_descriptor = -1;    // Only of a BackingConnection. No request is read from it.
+  dev_t device = 0;              // The st_dev of the mount's files.
+  std::string mount_point;       // The original one, which is absolute.
+  std::string hidden_directory;  // See HiddenMount::path.
+  std::weak_ptr<const void> hidden_mount;  // See HiddenMount::token.
+  bool flush_takes_lock = false;           // See KernelProperties.
   BackingConnection* backing = nullptr;
 };
 
@@ -70,8 +72,8 @@ class KernelInode {
   bool StoreChanges(const std::vector<WriteExtent>& changes, WriteExtent old_bytes,
                     const std::function<bool(std::size_t)>& begin_store) const;
 
-  // The next five make system calls on the file, through the hidden directory. After a lazy
-  // unmount, they need a descriptor of `opener_thread_id`.
+  // The next five make system calls on the file, through the hidden directory. If that is
+  // unreachable, they need a descriptor of `opener_thread_id`.
 
   // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
   // already.

@@ -67,7 +67,7 @@ bool KernelSize::IsLimitedWriter(pid_t thread_id, int flags) {
 }
 
 std::uint64_t KernelSize::ChooseInitialSize(int flags, bool is_limited_writer) {
-  return !IsForAppending(flags) && !is_limited_writer ? kInflationSize : 0;
+  return IsForWriting(flags) && !IsForAppending(flags) && !is_limited_writer ? kInflationSize : 0;
 }
 
 void KernelSize::RecordCreate(std::uint64_t size) {
@@ -77,7 +77,10 @@ void KernelSize::RecordCreate(std::uint64_t size) {
 }
 
 void KernelSize::AddHandle(int flags) {
-  if (!std::exchange(is_open_, true)) DiscardPendingReplies();
+  if (!std::exchange(is_open_, true)) {
+    DiscardPendingReplies();
+    hidden_mount_ = access_.connection.hidden_mount.lock();
+  }
   if (IsForAppending(flags)) {
     ForbidInflation();
     has_lost_watch_ = false;
@@ -91,12 +94,15 @@ void KernelSize::RemoveHandle(int flags) {
   if (!IsForWriting(flags) || --writer_count_ != 0) return;
   is_inflation_forbidden_ = false;
   has_limited_writer_ = false;
+  has_unrestartable_appender_ = false;
+  appender_thread_id_ = 0;
   is_inflation_postponed_ = false;
 }
 
 void KernelSize::RecordLastClose() {
   RecordAppendEnd();
   is_open_ = false;
+  hidden_mount_.reset();
   is_inflation_forbidden_ = false;
   has_read_last_page_ = false;
   has_lost_watch_ = false;
@@ -370,6 +376,16 @@ Task<> KernelSize::InflateUnknownInode() {
   co_await RaiseSize();
 }
 
+void KernelSize::RecordAppender(pid_t thread_id, bool is_synchronous) {
+  has_unrestartable_appender_ |= !is_synchronous || thread_id == 0;
+  if (has_unrestartable_appender_ || std::exchange(appender_thread_id_, thread_id) == thread_id)
+    return;
+  const auto check = [thread_id] { return CanRestartCalls(thread_id); };
+  updates_.Spawn(RunOnExecutor(access_.loop, access_.executor, check), [this](bool can_restart) {
+    has_unrestartable_appender_ |= !can_restart && writer_count_ != 0;
+  });
+}
+
 Task<> KernelSize::Deflate() {
   ForbidInflation();
   co_await LowerSize();
@@ -400,8 +416,8 @@ Task<> KernelSize::WaitForBarrier() {
 }
 
 bool KernelSize::DoWritersAllowInflation() const {
-  if (has_lost_watch_ && !has_limited_writer_) return true;
-  return !is_inflation_forbidden_ && !is_inflation_postponed_ && !IsLoneWriterLimited();
+  return (!is_inflation_forbidden_ || MayInflateDespiteAppends()) && !is_inflation_postponed_ &&
+         !IsLoneWriterLimited();
 }
 
 bool KernelSize::CanInflate() const {

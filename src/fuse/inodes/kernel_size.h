@@ -40,11 +40,12 @@ class KernelSize {
   bool is_inflated() const { return IsInflatedOffset(size_); }
   bool MayBeInflated() const { return inflated_size_ != 0; }
   bool StaysInflated() const {
-    return is_inflated() && !is_inflation_forbidden_ && (has_handle() || is_size_unknown_);
+    return is_inflated() && !is_inflation_forbidden_ && (NeedsInflation() || is_size_unknown_);
   }
   // See InflateForLostWatch. LowerSize ends that state.
   bool MayInflateDespiteAppends() const {
-    return has_lost_watch_ && (is_inflation_forbidden_ || is_inflation_postponed_);
+    return has_lost_watch_ && is_inflation_forbidden_ && !has_unrestartable_appender_ &&
+           !has_limited_writer_;
   }
   // Whether the file is open, and its inode may be larger than its handles allow.
   bool NeedsDeflation() const;
@@ -146,14 +147,15 @@ class KernelSize {
   // Inflates the inode, unless that is forbidden, so that no read ends at an outdated size.
   Task<> InflateForUnknownSize();
   // The same, but it first drops a cached last page, which would forbid that. If the file is open
-  // for reading, appends do not forbid it either: they need the servers too, and are then
-  // restarted.
+  // for reading, appends do not forbid it either, provided that the mount can restart them.
   Task<> InflateForLostWatch();
   // The same for an inode without pages in use, of which nothing is known. It counts as an open.
   Task<> InflateUnknownInode();
   void RecordKnownSize() { is_size_unknown_ = false; }
   // The file offset after an append comes from the inode's size, so this forbids inflation.
   void ForbidInflation() { is_inflation_forbidden_ = true; }
+  // Call it for each open with O_APPEND, and for each append that may move the file offset.
+  void RecordAppender(pid_t thread_id, bool is_synchronous);
   // Forbids inflation, and gives the inode the file's size.
   Task<> Deflate();
 
@@ -170,12 +172,13 @@ class KernelSize {
   enum class LockHolder : std::uint8_t { kNone, kReadsSize, kTruncatesPages, kStoresSize };
 
   KernelInode GetInode() const { return {access_.connection, file_, reader_thread_id_}; }
-  bool has_handle() const { return reader_count_ != 0 || writer_count_ != 0; }
+  // Without the hidden mount, the inflation may be impossible to end.
+  bool NeedsInflation() const { return writer_count_ != 0 || hidden_mount_ != nullptr; }
   // Several writers must not wait for each other, whatever their limits are.
   bool IsLoneWriterLimited() const { return has_limited_writer_ && writer_count_ == 1; }
   bool DoWritersAllowInflation() const;
   bool CanInflate() const;
-  bool ShouldInflate() const { return has_handle() && CanInflate(); }
+  bool ShouldInflate() const { return NeedsInflation() && CanInflate(); }
   void SetSize(std::uint64_t size);
   void RecordRecentSize(std::uint64_t size);
   void ForgetEarlierSizes();
@@ -214,6 +217,8 @@ class KernelSize {
   LockHolder lock_holder_ = LockHolder::kNone;
   std::size_t truncation_count_ = 0;  // The updates that may still truncate pages.
   std::size_t deflation_count_ = 0;   // The calls in progress that must not see an inflation.
+  std::shared_ptr<const void> hidden_mount_;  // Held while the front inode is open.
+  pid_t appender_thread_id_ = 0;
   std::size_t reader_count_ = 0;
   std::size_t writer_count_ = 0;
   WriteToken write_token_ = std::make_shared<char>();
@@ -221,6 +226,7 @@ class KernelSize {
   bool was_inflated_ = false;  // At any time.
   bool is_inflation_forbidden_ = false;
   bool has_limited_writer_ = false;
+  bool has_unrestartable_appender_ = false;
   bool may_append_continue_ = false;
   bool may_append_start_at_last_end_ = false;
   bool has_read_last_page_ = false;

@@ -79,6 +79,8 @@ Handle& OpenHandle(Shard& shard, pid_t thread_id, const std::shared_ptr<FileNode
   Handle& handle =
       shard.files().OpenHandle(settings.id, node, settings.flags, std::move(settings.job));
   handle.skips_flush = settings.skips_flush && !node->lock_holders.NeedsFlush(thread_id);
+  if (handle.can_write() && (handle.flags & O_APPEND) != 0)
+    node->kernel_size.RecordAppender(thread_id, /*is_synchronous=*/true);
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   if (handle.can_write() && !shard.record_checks().contains(node->id))
     shard.record_checks().emplace(node->id, std::make_shared<RecordCheck>(shard.loop()));
