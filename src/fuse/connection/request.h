@@ -23,7 +23,7 @@ enum class InterruptPolicy : std::uint8_t {
   kNever,
 };
 
-enum class IoCallKind : std::uint8_t { kData, kClose, kLock, kWriteBack, kMetadata };
+enum class IoCallKind : std::uint8_t { kData, kReadAhead, kClose, kLock, kWriteBack, kMetadata };
 
 // A call whose failure makes a job fail: see job_operations.h.
 struct IoCall {

@@ -78,6 +78,7 @@ bool IsJobFailure(const Request& request, const Status& status) {
   if (status.ok() || !request.io_call()) return false;
   const int error = ToErrno(status);
   const IoCallKind kind = request.io_call()->kind;
+  if (kind == IoCallKind::kReadAhead) return false;
   if (kind == IoCallKind::kLock) return error == ENOLCK || error == EIO;
   if (kind == IoCallKind::kMetadata) {
     // Other errors, such as EEXIST, are answers that correct programs expect.

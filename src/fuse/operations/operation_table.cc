@@ -23,6 +23,7 @@
 #include "fuse/operations/poll_operation.h"
 #include "fuse/operations/seek_operation.h"
 #include "fuse/pages/page_drops.h"
+#include "fuse/pages/page_extents.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -231,6 +232,12 @@ std::shared_ptr<RingOffsetGuard> GetRingGuard(fuse_req_t raw, FileId id,
   return GetMount(raw).rings().GetTransferGuard(id, file.fh, file.flags, fuse_req_ctx(raw)->pid);
 }
 
+// A failed read-ahead fails no call. If a call needs one of its pages, the kernel reads that page
+// again by itself.
+IoCallKind ClassifyPageRead(std::size_t size) {
+  return size > kPageSize ? IoCallKind::kReadAhead : IoCallKind::kData;
+}
+
 void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
   const ReadCall call{id,
                       {file->fh, file->lock_owner},
@@ -253,7 +260,8 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
     fuse_reply_err(raw, EIO);
     return;
   }
-  SubmitIo(raw, {"read", id, file->fh}, Read, call);
+  const IoCallKind kind = call.fills_page_cache() ? ClassifyPageRead(size) : IoCallKind::kData;
+  SubmitIo(raw, {"read", id, file->fh, kind}, Read, call);
 }
 
 template <Shard::Operation<WriteCall> WriteBack>
@@ -353,7 +361,8 @@ fuse_lowlevel_ops MakeBackingOperationTable() {
   table.read = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
     const Extent extent = MakeExtent(offset, size);
     if (file->fh == 0 || HasInflatedPages(extent)) return Request(raw).ReplyStatus(EIO);
-    SubmitIo(raw, {"read", id, file->fh}, ReadBackingPages, file->fh, extent);
+    SubmitIo(raw, {"read", id, file->fh, ClassifyPageRead(size)}, ReadBackingPages, file->fh,
+             extent);
   };
   table.write = ServeWrite<WriteBackingPages>;
   table.fsync = [](fuse_req_t raw, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* file) {

@@ -173,6 +173,24 @@ TEST_P(JobTest, AFailedRequestOfAnExitedProcessDoesNotFailAnotherJob) {
   EXPECT_TRUE(IsOk(result));
 }
 
+TEST_P(JobTest, AFailedReadAheadFailsTheJobOnlyIfACallNeedsItsPages) {
+  WriteWholeFile(GetPath("file"), GenerateText(kMiB, 1));
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  ASSERT_EQ(::fcntl(file.get(), F_SETFD, 0), 0);
+  ASSERT_EQ(::unlink(GetSecondPath("file").c_str()), 0);
+  char byte = 0;
+  ASSERT_TRUE(WaitUntil([&] { return GetErrno(::pread(file.get(), &byte, 1, 0)) == ESTALE; }));
+  const auto run_job = [&](std::string_view call) {
+    return RunScript(fmt::format(R"sh($RUN -- python3 -c 'import errno, os, time; file = {}
+try: {}
+except OSError as error: assert error.errno == errno.ESTALE
+time.sleep(0.5)')sh",
+                                 file.get(), call));
+  };
+  EXPECT_TRUE(IsOk(run_job("os.posix_fadvise(file, 0, 65536, os.POSIX_FADV_WILLNEED)")));
+  EXPECT_EQ(run_job("os.sendfile(os.pipe()[1], file, 0, 65536)").exit_status, kIoFailureStatus);
+}
+
 TEST_P(JobTest, AnOrphanWithoutAnEnvironmentBelongsToTheJob) {
   const CommandResult result = RunScript(fmt::format(R"sh(
     echo "sleep 0.2; exec 3> $FIRST/file; kill -KILL {}; echo text >&3" > "$LOCAL/script"
