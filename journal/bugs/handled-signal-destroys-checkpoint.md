@@ -12,6 +12,9 @@ Nothing kept a file with a failed buffered write from replacing another. A kille
 - After any failed batch, the mount gives the file the attribute `user.stripeflow.failed_write`. `close` and `fsync` wait for that. The metadata service refuses a rename or link of such a file, and a truncate to 0 bytes removes the attribute.
 - A rename or link waits for the same mount's buffered writes to its source.
 
+A second model-run test found that a mount that had been cut off stored the attribute on the restarted job's correct file. The mount now leaves a file alone whose last truncate emptied it over 0.5 s after the failed write.
+Comparing only the truncate's revision would be wrong: a write does not learn of an earlier `O_TRUNC` by another rank.
+
 **Other options,** neither of them built. A flag in the mount's memory misses the usual case, in which rank 0 renames on another host, and ends with the eviction of the file's node.
 A mark at each open that the close removes would also cover a mount that dies. It costs two commits for each file and host, and would stay after every crash.
 
@@ -19,5 +22,6 @@ A mark at each open that the close removes would also cover a mount that dies. I
 A program that writes the file again without truncating it cannot rename it until someone removes the attribute. The attribute is an ordinary one, so no format changes, but a metadata service of release 0.5.0 ignores it.
 
 **What remains.** A mount that dies stores no attribute. A rename of the directory, or an unlink of the old checkpoint, is not refused.
+A process outside the mount's PID namespace shows no signals, so even SIGKILL leaves its `close` waiting until the writes end. Dropping them for every signal was the bug.
 
-**Test.** `FailedBufferedWriteTest` and `StalledBufferTest`.
+**Test.** `FailedBufferedWriteTest` and `StalledBufferTest`. `tests/known_issues/killed_mount_lets_rename_lose_checkpoint.py` shows the first open case.

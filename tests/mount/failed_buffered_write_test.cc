@@ -3,8 +3,11 @@
 
 #include <sys/xattr.h>
 
+#include <thread>
+
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
+#include "mount/support/relayed_mount.h"
 
 namespace stripeflow::test {
 namespace {
@@ -21,16 +24,20 @@ class FailedBufferedWriteTest : public MountFixture {
   }
   Arguments GetMountArguments() const override { return {"--write-behind"}; }
 
-  // Returns the descriptor of a buffered write that will fail.
-  FileDescriptor StartFailingWrite() {
+  void FillDisks() {
     WriteWholeFile(GetPath("state"), "old");
     const FileDescriptor filler = OpenFile(GetSecondPath("filler"));
-    const std::string text = GenerateText(kMiB, 1);
-    for (off_t offset = 0; TryWriteAt(filler, offset, text) == 0;) offset += kMiB;
+    for (off_t offset = 0; TryWriteAt(filler, offset, text_) == 0;) offset += kMiB;
+  }
+  // Returns the descriptor of a buffered write that will fail.
+  FileDescriptor StartFailingWrite() {
+    FillDisks();
     FileDescriptor file = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
-    for (off_t index = 0; index < 3; ++index) TryWriteAt(file, index * kMiB, text);
+    for (off_t index = 0; index < 3; ++index) TryWriteAt(file, index * kMiB, text_);
     return file;
   }
+
+  const std::string text_ = GenerateText(kMiB, 1);
 };
 
 TEST_F(FailedBufferedWriteTest, NoMountRenamesOrLinksTheFileUntilItIsEmptied) {
@@ -54,6 +61,32 @@ TEST_F(FailedBufferedWriteTest, ARenameBeforeTheCloseWaitsForTheOutcome) {
 
   ASSERT_EQ(::removexattr(GetSecondPath("partial").c_str(), "user.stripeflow.failed_write"), 0);
   EXPECT_EQ(TryRename(GetPath("partial"), GetPath("damaged")), 0);
+}
+
+TEST_F(FailedBufferedWriteTest, AnEarlierTruncateOfAnotherRankDoesNotHideTheFailure) {
+  FillDisks();
+  FileDescriptor file = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT | O_TRUNC);
+  OpenFile(GetSecondPath("partial"), O_WRONLY | O_TRUNC);
+  for (off_t index = 0; index < 3; ++index) TryWriteAt(file, index * kMiB, text_);
+  ASSERT_EQ(GetErrno(::close(file.Release())), ENOSPC);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
+}
+
+TEST_F(FailedBufferedWriteTest, AMountThatWasCutOffLeavesARewrittenFileAlone) {
+  FillDisks();
+  OpenFile(GetSecondPath("partial"));
+  ASSERT_TRUE(IsOk(cluster().Run({"write-behind", "--enable", GetSecondPath("partial")})));
+  const RelayedMount relayed(cluster());
+  FileDescriptor file = OpenFile(relayed.mount.GetPath("partial"), O_WRONLY);
+  relayed.relay->SetCondition(check::kBlockedLink);
+  ASSERT_TRUE(WaitUntil([&] { return TryWriteAt(file, 0, text_) == ENOSPC; }));
+  // The mount allows for that difference of the clocks.
+  std::this_thread::sleep_for(600ms);
+  ASSERT_EQ(::unlink(GetSecondPath("filler").c_str()), 0);
+  WriteWholeFile(GetSecondPath("partial"), "new");
+  relayed.relay->SetCondition({});
+  EXPECT_EQ(GetErrno(::close(file.Release())), ENOSPC);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), 0);
 }
 
 }  // namespace

@@ -12,12 +12,19 @@ namespace stripeflow::mount {
 // ignore the result of close, and any host may then rename the file.
 class FailureMarker {
  public:
+  // Of the latest write of a batch.
+  struct WriteOrigin {
+    Revision truncate_revision = 0;  // The write follows at least the truncates up to it.
+    std::int64_t time_ns = 0;
+  };
+
   FailureMarker(ClusterLink& link, FileId file)
       : link_(link), file_(file), attempt_ended_(link.loop()) {}
   ~FailureMarker() { ClearFailure(); }
 
-  // Stores the attribute in the background, and retries until it is stored or the file is deleted.
-  void RecordFailure(Status failure);
+  // Stores the attribute in the background, and retries until it is stored, or the file is deleted
+  // or has been emptied since the write.
+  void RecordFailure(Status failure, WriteOrigin origin);
   // Call it after a truncate to the size 0.
   void Cancel();
 
@@ -30,12 +37,15 @@ class FailureMarker {
   static bool HasPendingFailures() { return pending_count_ != 0; }
 
  private:
+  bool WasEmptiedAfterWrites(const FileInfo& info) const;
+  Task<Status> TryStoreAttribute();
   Task<> StoreAttribute();
   void ClearFailure();
 
   ClusterLink& link_;
   const FileId file_;
   std::optional<Status> pending_failure_;
+  WriteOrigin origin_;  // The maxima of all failures.
   std::uint64_t failure_count_ = 0;
   std::uint64_t attempted_count_ = 0;  // Of the failures that precede an ended attempt.
   Condition attempt_ended_;

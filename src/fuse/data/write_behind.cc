@@ -222,6 +222,7 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
   ByteVector& run_data = batch.runs.back().data;
   run_data.insert(run_data.end(), data.begin(), data.end());
   batch.session = session;
+  batch.origin = {truncate_revision, link_.meta().clock().GetUnixTimeNs()};
   batch.truncate_revision = std::min(batch.truncate_revision, truncate_revision);
   batch.end_offset = std::max(batch.end_offset, offset + data.size());
   const std::size_t size = data.size() + kOverheadSize;
@@ -266,7 +267,7 @@ void WriteBehindBuffer::FinishBatch(std::uint64_t number, const Status& status) 
   if (!status.ok()) {
     ++failure_count_;
     last_failure_ = status.WithContext("an earlier buffered write failed");
-    failure_marker_.RecordFailure(status);
+    failure_marker_.RecordFailure(status, batch.origin);
   }
   for (auto& [job, write] : batch.job_writes) write.SetStatus(status.ok() ? status : last_failure_);
   RaiseVersions(ended_versions_, batch.versions);

@@ -87,6 +87,7 @@ class WriteBehindBuffer {
     std::size_t size = 0;  // As charged to the budget.
     std::uint64_t end_offset = 0;
     Revision truncate_revision = INT64_MAX;  // See GetTruncateRevision.
+    FailureMarker::WriteOrigin origin;
     SessionId session = 0;
     WriteVersions versions;
     std::set<BufferedWriter> writers;
