@@ -185,6 +185,32 @@ TEST_F(OversizedShardTest, ScrubRepairsParityAfterAReturnFromARebuildOnAnEmptyDi
   ExpectScrubToRepairAllErrors();
 }
 
+// The rebuild lists the files in pages, and the narrow file waits for room on its home.
+TEST_F(OversizedShardTest, WaitingFileDoesNotDelayTheRebuildOfLaterFiles) {
+  constexpr int kFileCountPerPage = 2048;
+  OverfillShard(/*rebuild_delay=*/1min);
+  home_->Start();
+  ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  for (int index = 0; index < kFileCountPerPage; ++index)
+    scenario_->CreateFile(fmt::format("/empty-{}", index));
+  ServerNode& delegate = GetSpareServer(0);
+  TrackedFile* last_file = nullptr;
+  for (int index = 0; last_file == nullptr || &scenario_->GetHome(*last_file, 0) != &delegate;)
+    last_file = &scenario_->CreateFile(fmt::format("/last-{}", index++), /*stripe_count=*/1);
+  scenario_->Write(*last_file, {0, kStripeSize});
+  delegate.Kill();
+  scenario_->RunFor(2min);
+  EXPECT_FALSE(GetShard(delegate.id()).is_rebuilt);
+  std::size_t copy_count = 0;
+  for (const auto& server : scenario_->servers()) {
+    if (server.get() == &delegate) continue;
+    const Result<RangeSnapshot> snapshot = scenario_->Run(
+        server->store()->FindFragments(last_file->handle.id, delegate.id(), {{0, kStripeSize}}));
+    copy_count += snapshot->fragments.size();
+  }
+  EXPECT_EQ(copy_count, 1);
+}
+
 using KnownOversizedShardIssueTest = OversizedShardTest;
 
 // An expected failure: a home cannot move a fragment from an absent delegate to another one.

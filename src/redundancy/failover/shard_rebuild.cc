@@ -9,9 +9,7 @@
 #include "protocol/status_messages.h"
 #include "redundancy/file_cursor.h"
 #include "redundancy/reconciler/fragment_window.h"
-#include "redundancy/reconciler/reconcile_range.h"
 #include "redundancy/repair/repair_rounds.h"
-#include "redundancy/task_helpers.h"
 
 namespace stripeflow {
 namespace {
@@ -30,16 +28,12 @@ constexpr int kMeasurementPauseFactor = 16;
 constexpr Duration kFirstUnreadableRetryDelay = 4s;
 constexpr Duration kMaxUnreadableRetryDelay = 24 * 60min;
 
-std::size_t CountDomainsWithDisk(const ClusterView& view, const Layout& layout) {
-  std::vector<ServerId> servers = layout.servers;
-  std::erase_if(servers, [&](ServerId server) { return view.IsActing(server); });
-  return Placement(view, layout).CountDomains(servers);
-}
-
 }  // namespace
 
 ShardRebuild::ShardRebuild(RedundancyContext& context)
-    : context_(context), window_permits_(context.loop, [this] { return GetWindowWeightLimit(); }) {
+    : context_(context),
+      window_permits_(context.loop, [this] { return GetWindowWeightLimit(); }),
+      retries_(context, kConcurrentFileCount) {
   context.HandleCalls(*this, &ShardRebuild::HandleStartRebuild);
   if (context.HasAbsentDisk() || (context.IsActing() && context.GetRecordLoss()))
     tasks_.Spawn(Run());
@@ -61,32 +55,14 @@ Task<> ShardRebuild::Run() {
   co_await RetryUntilDone(context_, name, [this] { return CheckFreeSpace(); });
   spdlog::info("{} starts", name);
   const TimePoint start_time = loop.Now();
-  const auto rebuild_file = [&](const ListedFile& file) -> Task<> {
-    ++context_.statistics.remaining_file_count;
-    co_await RebuildFile(file, start_time);
-    --context_.statistics.remaining_file_count;
-  };
-  // A file with too few remaining domains waits without a limit, so it must not precede the others.
-  std::vector<ListedFile> deferred_files;
-  const auto rebuild_or_defer_file = [&](const ListedFile& file) -> Task<> {
-    const ClusterView& view = context_.peers.view();
-    if (CountDomainsWithDisk(view, file.layout) > GetLossBudget(view)) {
-      co_await rebuild_file(file);
-    } else {
-      deferred_files.push_back(file);
-    }
-  };
   for (const LayoutFilter& is_in_round :
        ListRepairRounds(context_.peers.view(), context_.server_id())) {
     const auto visit_file = [&](const ListedFile& file) -> Task<> {
-      if (is_in_round(file.layout)) co_await rebuild_or_defer_file(file);
+      if (is_in_round(file.layout)) co_await RebuildFile(file, start_time);
     };
     co_await ForEachFileOfServer(context_, kConcurrentFileCount, visit_file);
   }
-  const auto rebuild_deferred_file = [&](std::size_t index) {
-    return rebuild_file(deferred_files[index]);
-  };
-  co_await ForEachConcurrently(deferred_files.size(), kConcurrentFileCount, rebuild_deferred_file);
+  co_await retries_.Drain();
   co_await RetryUntilDone(context_, name, [this] { return context_.host.FinishRepair(); });
   context_.statistics.remaining_bytes = 0;
   spdlog::info("{} ended after {} ms: rebuilt_bytes={}", name, (loop.Now() - start_time) / 1ms,
@@ -103,6 +79,7 @@ Task<> ShardRebuild::RetryUnreadableFiles() {
       return RebuildFile(files[index], context_.loop.Now());
     };
     co_await ForEachConcurrently(files.size(), kConcurrentFileCount, rebuild_file);
+    co_await retries_.Drain();
   }
 }
 
@@ -201,17 +178,27 @@ Task<std::uint64_t> ShardRebuild::MeasureMissingData(const ListedFile& file) {
 }
 
 Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {
-  const std::string name = fmt::format("the rebuild of file={}", file.id);
-  const ServerId coordinator = GetCoordinator(file.layout, context_.server_id());
-  ReconcileProgress progress{
-      .is_repair = true, .records_losses = true, .window_permits = &window_permits_};
-  const auto reconcile = [&]() -> Task<Status> {
-    SF_CO_ASSIGN_OR_RETURN(progress.window_weight, co_await GetWindowWeight(file));
-    co_return co_await ReconcileRange(context_, file.id, coordinator, start_time, progress);
+  const auto state = std::make_shared<FileProgress>(FileProgress{
+      file,
+      start_time,
+      {.is_repair = true, .records_losses = true, .window_permits = &window_permits_}});
+  const auto finish_file = [this, state] {
+    --context_.statistics.remaining_file_count;
+    if (state->passes.has_unreadable_data) unreadable_files_.push_back(state->file);
   };
-  co_await RetryUntilDone(context_, name, reconcile);
-  co_await RetryUntilDone(context_, name, [&] { return CopyMarks(file); });
-  if (progress.has_unreadable_data) unreadable_files_.push_back(file);
+  ++context_.statistics.remaining_file_count;
+  return retries_.Run({fmt::format("the rebuild of file={}", file.id),
+                       [this, state] { return ContinueFile(*state); }, finish_file});
+}
+
+Task<Status> ShardRebuild::ContinueFile(FileProgress& progress) {
+  const ListedFile& file = progress.file;
+  SF_CO_ASSIGN_OR_RETURN(progress.passes.window_weight, co_await GetWindowWeight(file));
+  const ServerId coordinator = GetCoordinator(file.layout, context_.server_id());
+  const Status status =
+      co_await ReconcileRange(context_, file.id, coordinator, progress.start_time, progress.passes);
+  if (status.code() != ESTALE) SF_CO_RETURN_IF_ERROR(status);
+  co_return co_await CopyMarks(file);
 }
 
 std::size_t ShardRebuild::GetWindowWeightLimit() const {

@@ -2,6 +2,8 @@
 
 #include "protocol/rebuild_messages.h"
 #include "redundancy/context.h"
+#include "redundancy/reconciler/reconcile_range.h"
+#include "redundancy/task_helpers.h"
 #include "redundancy/weighted_semaphore.h"
 
 namespace stripeflow {
@@ -15,6 +17,12 @@ class ShardRebuild {
   explicit ShardRebuild(RedundancyContext& context);
 
  private:
+  struct FileProgress {
+    ListedFile file;
+    TimePoint start_time;
+    ReconcileProgress passes;
+  };
+
   Task<Result<EmptyReply>> HandleStartRebuild(StartRebuildRequest request);
   Task<> Run();
   // ENOSPC unless the survivors have room for the data of the absent disks.
@@ -23,7 +31,9 @@ class ShardRebuild {
   Task<std::uint64_t> MeasureRemainingSize();
   // The total size of this shard's live fragments of which no delegate has a copy.
   Task<std::uint64_t> MeasureMissingData(const ListedFile& file);
+  // A file that has to wait continues in `retries_`.
   Task<> RebuildFile(const ListedFile& file, TimePoint start_time);
+  Task<Status> ContinueFile(FileProgress& progress);
   // The read errors of other disks may end, so files with unreadable data get passes at growing
   // intervals.
   Task<> RetryUnreadableFiles();
@@ -38,6 +48,7 @@ class ShardRebuild {
   WeightedSemaphore window_permits_;                // In fragments of this shard.
   std::optional<TimePoint> next_measurement_time_;  // Unset before the first one.
   std::vector<ListedFile> unreadable_files_;
+  RetryQueue retries_;
   TaskScope tasks_;
 };
 

@@ -542,8 +542,10 @@ bool HasUnreadableData(const WindowState& state) {
 }
 
 bool LacksSpace(const WindowState& state) {
-  return std::ranges::any_of(state.fragments,
-                             [](const auto& entry) { return entry.second.lacks_space; });
+  // A member from outside keeps its group, and its own window can protect it at its delegate.
+  return std::ranges::any_of(state.fragments, [](const auto& entry) {
+    return entry.second.lacks_space && !entry.second.is_outside;
+  });
 }
 
 bool MayCompactAfter(const WindowState& state, const WindowPlan& protection) {

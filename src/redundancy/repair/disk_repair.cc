@@ -5,7 +5,6 @@
 #include "redundancy/catch_up/protection_check.h"
 #include "redundancy/file_cursor.h"
 #include "redundancy/store_access.h"
-#include "redundancy/task_helpers.h"
 
 namespace stripeflow {
 namespace {
@@ -24,7 +23,8 @@ DiskRepair::DiskRepair(RedundancyContext& context, CatchUp& catch_up, FragmentRe
       catch_up_(catch_up),
       scrubber_(scrubber),
       start_time_(context.loop.Now()),
-      repair_queue_(context, recovery) {
+      repair_queue_(context, recovery),
+      retries_(context, kProtectFileCount) {
   if (needs_scrub_ && context.repair.IsScanningAfterReturn()) context.repair.NoteUnverifiedData();
   if (context.repair.IsRepairing()) tasks_.Spawn(Run());
 }
@@ -51,6 +51,7 @@ Task<> DiskRepair::Run() {
   statistics.remaining_bytes = 0;
   std::uint64_t file_count = co_await SkipProtectedFiles();
   file_count += co_await ForEachAffectedFile(&DiskRepair::ProtectFile, kProtectFileCount);
+  co_await retries_.Drain();
   co_await RetryUnreadableFiles();
   if (needs_scrub_ && !scrubs_first)
     co_await ForEachAffectedFile(&DiskRepair::ScrubFile, kScrubFileCount);
@@ -118,20 +119,33 @@ Task<Status> DiskRepair::MarkAsRecent(std::set<FileId> files) {
 }
 
 Task<> DiskRepair::ProtectFile(AffectedFile file) {
+  const auto state = std::make_shared<FileProgress>(FileProgress{std::move(file)});
+  ReconcileProgress& progress = state->passes;
+  progress.is_repair = true;
   // A stale disk has lost parity everywhere, so digests would only add work.
-  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk(), .is_repair = true};
+  progress.skips_protected = !context_.HasStaleDisk();
   // A placeholder turns the bytes of a failed write into EIO if their home loses its disk, so a
   // transient read error must not cause one.
   progress.records_losses = min_pass_time_ >= retry_deadline_;
   progress.widens_groups = context_.HasStaleDisk() && !context_.repair.has_lost_records();
-  for (const Extent& range : file.ranges) {
-    progress.range = {{range.offset}, {range.end()}};
-    const auto protect = [&] { return ProtectRange(file, progress); };
-    co_await RetryUntilDone(context_, fmt::format("the protection of file={}", file.id), protect);
+  const auto finish_file = [this, state] {
+    if (state->passes.has_unreadable_data) unreadable_files_.push_back(std::move(state->file));
+    std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
+    if (remaining_count != 0) --remaining_count;
+  };
+  return retries_.Run({fmt::format("the protection of file={}", state->file.id),
+                       [this, state] { return ContinueFile(*state); }, finish_file});
+}
+
+Task<Status> DiskRepair::ContinueFile(FileProgress& progress) {
+  for (; progress.range_index < progress.file.ranges.size(); ++progress.range_index) {
+    const Extent range = progress.file.ranges[progress.range_index];
+    if (!std::exchange(progress.has_started_range, true))
+      progress.passes.range = {{range.offset}, {range.end()}};
+    SF_CO_RETURN_IF_ERROR(co_await ProtectRange(progress.file, progress.passes));
+    progress.has_started_range = false;
   }
-  if (progress.has_unreadable_data) unreadable_files_.push_back(std::move(file));
-  std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
-  if (remaining_count != 0) --remaining_count;
+  co_return Status();
 }
 
 Task<Status> DiskRepair::ProtectRange(AffectedFile& file, ReconcileProgress& progress) {
@@ -156,6 +170,7 @@ Task<> DiskRepair::RetryUnreadableFiles() {
     min_pass_time_ = context_.loop.Now();
     const auto protect_file = [&](std::size_t index) { return ProtectFile(files[index]); };
     co_await ForEachConcurrently(files.size(), kProtectFileCount, protect_file);
+    co_await retries_.Drain();
   }
   unreadable_files_.clear();
 }

@@ -5,6 +5,7 @@
 #include "redundancy/repair/fragment_repair_queue.h"
 #include "redundancy/repair/repair_rounds.h"
 #include "redundancy/scrub/scrubber.h"
+#include "redundancy/task_helpers.h"
 
 namespace stripeflow {
 
@@ -20,6 +21,13 @@ class DiskRepair {
  private:
   using FileStep = Task<> (DiskRepair::*)(AffectedFile);
 
+  struct FileProgress {
+    AffectedFile file;
+    std::size_t range_index = 0;
+    bool has_started_range = false;
+    ReconcileProgress passes;
+  };
+
   Task<> Run();
   Task<Status> FinishRepair();
   // Runs `step` for each file that may have lost records, and returns the number of files.
@@ -32,7 +40,9 @@ class DiskRepair {
   Task<std::size_t> SkipProtectedFiles();
   // In case a holder loses their new parity in an undetected rollback.
   Task<Status> MarkAsRecent(std::set<FileId> files);
+  // A file that has to wait continues in `retries_`.
   Task<> ProtectFile(AffectedFile file);
+  Task<Status> ContinueFile(FileProgress& progress);
   Task<Status> ProtectRange(AffectedFile& file, ReconcileProgress& progress);
   // A read error may be transient, so data counts as lost only after several passes.
   Task<> RetryUnreadableFiles();
@@ -49,6 +59,7 @@ class DiskRepair {
   std::vector<AffectedFile> recent_files_;
   std::vector<AffectedFile> unreadable_files_;
   FragmentRepairQueue repair_queue_;
+  RetryQueue retries_;
   TaskScope tasks_;
 };
 
