@@ -6,13 +6,11 @@
 
 **Cause.** A layout is permanent, and had only the servers that were live.
 
-**Fix.** A failed-over server becomes a spare of a new file if it is the third domain, or if it is rebuilt and the set lacks spares.
+**Fix.** A failed-over server becomes a spare of a new file if it is the third domain, or if the file would have used it. At first that was only a rebuilt server, and at most three, so files from before the rebuild could exceed the reserve.
 A third domain is also added between its death and its failover, which includes every restart. Earlier files keep their layouts.
 
 **Cost.** With three domains, a second lost disk makes these files wait for the absent one, like all older files. Their size queries and passes include the acting owner.
 A truncate of a file that is created before the failover waits for it, as one of an older file does.
 
-**Open.** With more than three domains, files from before the rebuild still leave the server out, and can exceed the rebuild reserve.
-
 **Tests.** `FailoverTest.FileThatIsCreated*`, `PlacementTest.SilentThirdDomainIsASpareOnlyIfItCanFailOver` and `RebuildReserveTest.ClusterThatWasFilledWithoutOneServerIsRebuiltAfterItsReturn`.
-`RebuildReserveTest.ClusterThatWasFilledBeforeARebuildIsRebuiltAfterTheServersReturn` is an expected failure.
+`RebuildReserveTest.ClusterThatWasFilledBeforeARebuildIsRebuiltAfterTheServersReturn` covers a return before the rebuild.

@@ -165,7 +165,8 @@ TEST_P(IsolationTest, NewFilesLeaveOutAServerThatIsDown) {
   scenario.servers()[1]->CutPower();
   scenario.RunFor(2 * config_.lease_duration);
   TrackedFile& file = scenario.CreateFile();
-  EXPECT_EQ(std::ranges::count(file.handle.layout.servers, 1), 0);
+  const Layout& layout = file.handle.layout;
+  EXPECT_EQ(std::ranges::count(std::span(layout.servers).first(layout.stripe_count), 1), 0);
   scenario.Write(file, {0, kUnitCount * kStripeSize});
   EXPECT_EQ(scenario.GetSize(file, 1), kUnitCount * kStripeSize);
 }

@@ -41,9 +41,9 @@ class ShardRebuildTest : public testing::Test {
   TrackedFile& CreateFile(const std::string& name) {
     return **scenario_.Run(scenario_.client().Create(name, kUnitSize, 0, kLongTimeout));
   }
-  Duration WriteCheckpoint(const std::string& name) {
+  Duration WriteCheckpoint(const std::string& name, std::size_t client_index = 0) {
     TrackedFile& file = CreateFile(name);
-    return scenario_.MeasureTime([&] { scenario_.Write(file, {0, 256 * kRowSize}); });
+    return scenario_.MeasureTime([&] { scenario_.Write(file, {0, 256 * kRowSize}, client_index); });
   }
   void StartRebuild() {
     const std::uint64_t initial_bytes = CountReadBytes();
@@ -96,7 +96,8 @@ TEST_F(ShardRebuildTest, WritesToNewFilesKeepMostOfTheirRate) {
   const std::uint64_t initial_bytes = CountReadBytes();
   scenario_.servers()[0]->CutPower();
   ASSERT_TRUE(scenario_.simulator.RunUntil([&] { return CountReadBytes() > initial_bytes; }));
-  const Duration rebuild_duration = WriteCheckpoint("/during");
+  // This client's view has the failover, so it offers no parity to the absent spare.
+  const Duration rebuild_duration = WriteCheckpoint("/during", /*client_index=*/1);
   ASSERT_FALSE(GetShard().is_rebuilt);
   WaitForRebuild();
   const Duration idle_duration = WriteCheckpoint("/after");

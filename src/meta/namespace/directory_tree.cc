@@ -205,7 +205,7 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
     const Striping striping =
         MergeStriping({request.stripe_size, request.stripe_count},
                       MergeStriping(parent.striping, request.default_striping));
-    SF_CO_ASSIGN_OR_RETURN(file.layout, PlaceFile(*view, file.id, striping));
+    SF_CO_ASSIGN_OR_RETURN(file.layout, PlaceFile(*view, file.id, striping, file.name));
     operation.Watch(kMembershipKey, view->revision);
     if (const std::optional<FileReservation>& reservation = request.reservation) {
       const FileReservation current{file.id, file.layout, view->revision,
@@ -219,12 +219,13 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
 }
 
 Result<Layout> DirectoryTree::PlaceFile(const ClusterView& view, FileId id,
-                                        const Striping& striping) const {
+                                        const Striping& striping, std::string_view name) const {
   // A layout is permanent, and the other servers are probably about to start too.
   if (views_.HasRestartWithin(GetStartWaitDuration(view)))
     return MakeError(kMetaUnavailableError, "a new file waits for the servers that are starting");
   SF_ASSIGN_OR_RETURN(Layout layout,
-                      ChooseLayout(view, id, striping.stripe_size, striping.stripe_count));
+                      ChooseLayout(view, id, striping.stripe_size, striping.stripe_count,
+                                   /*keeps_width=*/name.starts_with(kRebalanceCopyPrefix)));
   if (LacksDomainOfDownServer(view, layout)) {
     return MakeError(kMetaUnavailableError,
                      "a new file waits for a server of a third failure domain; start one, or "
@@ -253,8 +254,8 @@ Task<Result<PrepareCreateReply>> DirectoryTree::PrepareCreate(Operation& operati
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView(operation.store()));
   const Result<FileId> id = co_await file_ids_.Allocate(view->revision);
   if (!id.ok()) co_return reply;
-  const Result<Layout> layout =
-      PlaceFile(*view, *id, MergeStriping(reply.directory.striping, request.default_striping));
+  const Result<Layout> layout = PlaceFile(
+      *view, *id, MergeStriping(reply.directory.striping, request.default_striping), request.name);
   if (layout.ok())
     reply.reservation = {*id, *layout, view->revision, reply.directory.permission_version};
   co_return reply;

@@ -39,7 +39,8 @@ class DirectoryTree {
   Task<Status> PrefetchForRename(Operation& operation, const RenameRequest& request);
   Task<Result<FileInfo>> MakeFile(Operation& operation, const CreateRequest& request,
                                   const ResolvedPath& resolved, const FileInfo& parent);
-  Result<Layout> PlaceFile(const ClusterView& view, FileId id, const Striping& striping) const;
+  Result<Layout> PlaceFile(const ClusterView& view, FileId id, const Striping& striping,
+                           std::string_view name) const;
   // Buffers the record of `file` and its entry.
   void LinkFile(Operation& operation, FileInfo& file, const ResolvedPath& resolved);
   // Buffers the record of a file whose names have changed.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/mix_bits.h"
 #include "meta/placement/pool_plan.h"
 #include "meta/placement/server_selection.h"
 #include "protocol/lost_domains.h"
@@ -19,24 +20,40 @@ std::size_t GetSpareCount(const ClusterView& view) {
   return view.settings.redundancy == Redundancy::kParity ? GetLossBudget(view) + 2 : 1;
 }
 
-// A write needs a domain for its data and for each parity, also after the losses that parity
-// covers.
-std::size_t GetMinDomainCount(const ClusterView& view) { return 2 * GetLossBudget(view) + 1; }
-
-// Keeps the servers that are short of space if the others have too few domains. If they are the
-// majority, and the weights can fill all servers together, the others would only be a bottleneck.
-void RemoveFullServers(const ClusterView& view, std::size_t stripe_count,
-                       std::vector<ServerId>& servers) {
-  std::vector<ServerId> others = servers;
-  std::erase_if(others, [&](ServerId id) { return view.FindServer(id)->is_short_of_space; });
-  if (others.size() == servers.size()) return;
-  if (2 * others.size() <= servers.size() && AreWeightsEffective(view, servers, stripe_count))
-    return;
+// Returns the removed servers. Keeps those that are short of space if the others are fewer than
+// `min_server_count` or have too few domains. If they are the majority, and the weights can fill
+// all servers together, the others would only be a bottleneck.
+std::vector<ServerId> RemoveFullServers(const ClusterView& view, std::size_t stripe_count,
+                                        std::size_t min_server_count,
+                                        std::vector<ServerId>& servers) {
+  std::vector<ServerId> full_servers;
+  std::vector<ServerId> others;
+  for (const ServerId id : servers)
+    (view.FindServer(id)->is_short_of_space ? full_servers : others).push_back(id);
+  if (full_servers.empty() || others.size() < min_server_count) return {};
+  if (others.size() <= full_servers.size() && AreWeightsEffective(view, servers, stripe_count))
+    return {};
   const Placement placement(view, {.servers = servers, .redundancy = view.settings.redundancy});
   const std::size_t min_count =
       view.settings.redundancy == Redundancy::kParity ? GetMinDomainCount(view) : 1;
-  if (placement.CountDomains(others) >= std::min(min_count, placement.CountDomains(servers)))
-    servers = std::move(others);
+  if (placement.CountDomains(others) < std::min(min_count, placement.CountDomains(servers)))
+    return {};
+  servers = std::move(others);
+  return full_servers;
+}
+
+// A rebuild stays within the server set, and the reserve assumes that it can use all servers. Those
+// that are short of space still have their reserves.
+void AddFullSpares(const ClusterView& view, FileId id, std::vector<ServerId> full_servers,
+                   std::size_t set_size, Layout& layout) {
+  const PoolSet pools = GetPools(view, layout);
+  std::erase_if(full_servers,
+                [&](ServerId server) { return (pools & MakePoolSet(view.GetPool(server))) == 0; });
+  full_servers = InterleaveDomains(view, std::move(full_servers));
+  const std::size_t first_index = MixBits(id) % std::max<std::size_t>(full_servers.size(), 1);
+  set_size = std::min(set_size, kMaxServerSetSize);
+  for (std::size_t step = 0; step < full_servers.size() && layout.servers.size() < set_size; ++step)
+    layout.servers.push_back(full_servers[(first_index + step) % full_servers.size()]);
 }
 
 void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candidates,
@@ -62,10 +79,9 @@ bool MayBecomeUsable(const ServerInfo& server) {
          server.pool != kNoPool;
 }
 
-// A layout is permanent, so it has room for the servers that may return. One that is not rebuilt
-// yet counts as a loss in the file, and is added only if later writes may need its domain.
-void AddAbsentSpares(const ClusterView& view, Layout& layout) {
-  const std::size_t max_size = layout.stripe_count + GetSpareCount(view);
+// A layout is permanent, so the servers that may return fill it up to `set_size`. One that has not
+// failed over counts as a loss in the file, and is added only if later writes may need its domain.
+void AddAbsentSpares(const ClusterView& view, std::size_t set_size, Layout& layout) {
   const PoolSet pools = GetPools(view, layout);
   for (const ServerInfo& server : view.servers) {
     if (!MayBecomeUsable(server)) continue;
@@ -76,13 +92,15 @@ void AddAbsentSpares(const ClusterView& view, Layout& layout) {
     layout.servers.push_back(server.id);
     const bool adds_missing_domain =
         domain_count < GetMinDomainCount(view) && CountDomains(view, layout) > domain_count;
-    const bool fills_spare = server.shard.is_rebuilt && layout.servers.size() <= max_size &&
+    const bool fills_spare = server.IsActing() && layout.servers.size() <= set_size &&
                              (pools & MakePoolSet(server.pool)) != 0;
     if (!adds_missing_domain && !fills_spare) layout.servers.pop_back();
   }
 }
 
 }  // namespace
+
+std::size_t GetMinDomainCount(const ClusterView& view) { return 2 * GetLossBudget(view) + 1; }
 
 Duration GetStartWaitDuration(const ClusterView& view) {
   Layout layout{.redundancy = Redundancy::kParity};
@@ -118,7 +136,7 @@ bool LacksDomainOfDownServer(const ClusterView& view, const Layout& layout) {
 }
 
 Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t stripe_size,
-                            std::uint32_t stripe_count) {
+                            std::uint32_t stripe_count, bool keeps_width) {
   Layout layout{.stripe_size = stripe_size != 0 ? stripe_size : kDefaultStripeSize,
                 .redundancy = view.settings.redundancy};
   SF_RETURN_IF_ERROR(ValidateStriping({stripe_size, stripe_count}));
@@ -128,7 +146,9 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
       usable.push_back(server.id);
   }
   if (stripe_count == 0) stripe_count = kDefaultStripeCount;
-  RemoveFullServers(view, stripe_count, usable);
+  std::vector<ServerId> full_servers =
+      RemoveFullServers(view, stripe_count, keeps_width ? stripe_count : 0, usable);
+  const bool is_majority_full = full_servers.size() > usable.size();
   const std::size_t required_count =
       layout.redundancy == Redundancy::kParity ? GetLossBudget(view) + 1 : 1;
   if (usable.size() < required_count) {
@@ -154,7 +174,10 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
                      "live and not draining",
                      required_count, fmt::join(names, " and "), names.size() == 1 ? "has" : "have");
   }
-  AddAbsentSpares(view, layout);
+  const std::size_t full_width_size = stripe_count + GetSpareCount(view);
+  const std::size_t min_size = layout.servers.size() + (is_majority_full ? GetSpareCount(view) : 0);
+  AddFullSpares(view, id, std::move(full_servers), std::max(full_width_size, min_size), layout);
+  AddAbsentSpares(view, full_width_size, layout);
   return layout;
 }
 

@@ -56,6 +56,50 @@ TEST(PlacementTest, SilentThirdDomainIsASpareOnlyIfItCanFailOver) {
   EXPECT_EQ(layout.stripe_count, 2);
 }
 
+ClusterView MakeGrownView(ServerId old_count, ServerId added_count) {
+  ClusterView view = MakeView(old_count + added_count);
+  for (ServerId id = 0; id < old_count; ++id) view.servers[id].is_short_of_space = true;
+  return view;
+}
+
+TEST(PlacementTest, ServersThatAreShortOfSpaceRemainSpares) {
+  const Layout wide = *ChooseLayout(MakeGrownView(8, 3), 7, 0, 0);
+  EXPECT_EQ(wide.stripe_count, 3);
+  EXPECT_EQ(std::set(wide.servers.begin(), wide.servers.begin() + 3),
+            (std::set<ServerId>{8, 9, 10}));
+  EXPECT_EQ(std::set(wide.servers.begin(), wide.servers.end()).size(), 11);
+  // Files that were confined to the added servers would need a larger reserve than those keep.
+  const ClusterView view = MakeGrownView(100, 10);
+  std::set<ServerId> servers;
+  for (FileId id = 0; id < 1000; ++id) {
+    const Layout layout = *ChooseLayout(view, id, 0, 4);
+    ASSERT_EQ(layout.servers.size(), 10);
+    servers.insert(layout.servers.begin(), layout.servers.end());
+  }
+  EXPECT_EQ(servers.size(), 110);
+  EXPECT_EQ(ChooseLayout(MakeGrownView(1, 15), 7, 0, 4)->servers.size(), 7);
+}
+
+TEST(PlacementTest, ShortageDoesNotNarrowAFileThatKeepsItsWidth) {
+  const ClusterView view = MakeGrownView(8, 3);
+  EXPECT_EQ(ChooseLayout(view, 7, 0, 8, /*keeps_width=*/true)->stripe_count, 8);
+  EXPECT_EQ(ChooseLayout(view, 7, 0, 64, /*keeps_width=*/true)->stripe_count, 11);
+  EXPECT_GE(ChooseLayout(view, 7, 0, 1, /*keeps_width=*/true)->servers[0], 8);
+}
+
+TEST(PlacementTest, FailedOverHostIsASpareOfFilesThatWouldHaveUsedIt) {
+  ClusterView view = MakeView(32);
+  view.has_failover = true;
+  for (ServerInfo& server : view.servers) {
+    server.domain_id = server.id % 4;
+    if (server.domain_id == 1) server.shard.acting_owner = 0;
+  }
+  const Layout layout = *ChooseLayout(view, 7, 0, 0);
+  EXPECT_EQ(layout.stripe_count, 24);
+  EXPECT_EQ(layout.servers.size(), 32);
+  EXPECT_EQ(ChooseLayout(view, 7, 0, 4)->servers.size(), 7);
+}
+
 TEST(PlacementTest, InvalidParametersAreRefused) {
   EXPECT_EQ(ChooseLayout(MakeView(4), 7, 1000, 0).status().code(), EINVAL);
   EXPECT_EQ(ChooseLayout(MakeView(4), 7, 2 * kMaxStripeSize, 0).status().code(), EINVAL);
