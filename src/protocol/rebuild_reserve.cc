@@ -95,15 +95,18 @@ std::optional<ReserveLimits> ComputeLimits(const ClusterView& view, std::uint64_
   }
   if (configured.GetDomainCount() < min_domain_count || present.GetDomainCount() <= parity_count)
     return std::nullopt;
+  const std::size_t domain_count = configured.GetDomainCount();
   configured.RemoveLargestDomains();
+  const std::size_t removed_count = domain_count - configured.GetDomainCount();
   const double data_capacity = configured.GetDataCapacity() * (1 - kMinFreeFractionAfterRebuild);
   const auto get_fraction = [&](const DiskSet& disks) {
     const std::size_t lost_count =
         disks.GetDomainCount() - std::min(disks.GetDomainCount(), configured.GetDomainCount());
-    const double factor =
-        lost_count != 0 ? configured.GetSplitDataFraction(std::min(lost_count, parity_count)) /
-                              configured.GetDataFraction()
-                        : 1;
+    // After one of two losses, the data from before it must still fit.
+    const double split_fraction =
+        std::max(configured.GetSplitDataFraction(std::min(lost_count, parity_count)),
+                 configured.GetSplitDataFraction(removed_count));
+    const double factor = lost_count != 0 ? split_fraction / configured.GetDataFraction() : 1;
     return data_capacity / disks.GetDataCapacity() * factor;
   };
   const double initial_fraction = get_fraction(used);
@@ -146,6 +149,28 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
           ? std::min(unneeded_fraction + copied_fraction / max_copied_fraction, 1.0)
           : 0;
   return std::min(initial_fraction + progress * (final_fraction - initial_fraction), 1.0);
+}
+
+double GetMaxBorrowedFraction(double client_fraction) {
+  return std::max(1 - kMinFreeFractionAfterRebuild - client_fraction, 0.0);
+}
+
+double GetBorrowedFraction(const ClusterView& view, double client_fraction,
+                           std::span<const double> lags) {
+  if (lags.empty()) return 0;
+  std::map<DomainId, std::size_t> disk_counts;
+  std::size_t max_disk_count = 1;
+  for (const ServerInfo& server : view.servers) {
+    if (!server.shard.is_retired)
+      max_disk_count = std::max(max_disk_count, ++disk_counts[server.GetDomain()]);
+  }
+  if (disk_counts.size() == 1) max_disk_count = 1;  // Then parity protects each disk.
+  // About half of the reserve is for the data, and half for the parity of narrower groups, which
+  // one disk causes as much as its whole domain.
+  const double domain_lag = std::accumulate(lags.begin(), lags.end(), 0.0) / max_disk_count;
+  const double lag = (domain_lag + std::max(domain_lag, std::ranges::max(lags))) / 2;
+  const double covered_lag = (1 - kMinFreeFractionAfterRebuild) * GetLossBudget(view);
+  return GetMaxBorrowedFraction(client_fraction) * std::min(lag / covered_lag, 1.0);
 }
 
 bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes) {

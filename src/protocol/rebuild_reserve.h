@@ -24,6 +24,14 @@ inline constexpr std::size_t kMinLocalDomainCount = 16;
 double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction = 0,
                          double old_fraction = 1, std::uint64_t capacity_bytes = 0);
 
+// What clients may add to `client_fraction` on one server, because others have not taken their
+// share of the data. `lags` has how much less each of those holds, as a part of this server's
+// capacity. A domain that holds nothing frees its whole part of the reserve, like a rebuilt one.
+double GetBorrowedFraction(const ClusterView& view, double client_fraction,
+                           std::span<const double> lags);
+// The most that GetBorrowedFraction returns.
+double GetMaxBorrowedFraction(double client_fraction);
+
 // Whether disks with the `total` space can take `lost_bytes` more, and still have some left.
 bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes);
 

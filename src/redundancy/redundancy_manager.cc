@@ -83,7 +83,8 @@ struct RedundancyManager::Components {
   RelocationService relocation_service{context};
   ShardRebuild shard_rebuild{context};
   Regrouper regrouper{context};
-  SpaceReporter space_reporter{context};
+  PeerSpace peer_space{context, reserve};
+  SpaceReporter space_reporter{context, peer_space};
   FreeSpaceReporter free_space_reporter{context};
   ReplacedSegmentRepair segment_repair{context, scrubber};
 };
@@ -149,6 +150,8 @@ Status RedundancyManager::CheckSpace(Duration age, Duration timeout) const {
   return components_->tracker.CheckSpace(age, timeout);
 }
 
+bool RedundancyManager::CheckOverfull() { return components_->peer_space.CheckOverfull(); }
+
 Status RedundancyManager::CheckDiskStaysFull(TimePoint start_time, TimePoint deadline) {
   return components_->full_disk_check.CheckDiskStaysFull(start_time, deadline);
 }
@@ -202,6 +205,7 @@ void RedundancyManager::PrepareShutdown() { components_->unconfirmed.LogFinalBou
 void RedundancyManager::NoteFragment(FileId file, const FragmentKey& key) {
   components_->context.throttle.NoteForegroundRequest();
   components_->context.recent_ranges.Note(file, key);
+  components_->reserve.NoteLaggingServer(key.home);
   components_->tracker.NoteFragment(file, key);
 }
 

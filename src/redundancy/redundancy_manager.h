@@ -87,6 +87,9 @@ class RedundancyManager {
   // overwritten data is about to be freed, so that rewriting a file does not fill it. A write with
   // a high `age`, or less than that left as its `timeout`, may use the remaining space.
   Status CheckSpace(Duration age, Duration timeout) const;
+  // Call for each write flow. Returns whether this disk is so much fuller than its peers that
+  // parity and handoffs should go elsewhere.
+  bool CheckOverfull();
   // Call after the store has refused a record of a write that began at `start_time` with ENOSPC.
   // Returns kRetryError while a deletion or reclamation may make room well before `deadline`.
   Status CheckDiskStaysFull(TimePoint start_time, TimePoint deadline);

@@ -213,7 +213,10 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     return unadmitted_.empty() && CanReserve(size + kMaxFragmentOverhead, IoPriority::kForeground);
   }
 
-  void SetClientFraction(double fraction) override { client_fraction_ = fraction; }
+  void SetClientFraction(double fraction, double borrowed_fraction) override {
+    client_fraction_ = fraction;
+    borrowed_fraction_ = borrowed_fraction;
+  }
 
   Task<> WaitForPendingAppends() override { return WaitForEpoch(epoch_++); }
 
@@ -301,8 +304,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     return segments_.GetUsableSize(geometry_.CountSegments(disk_size));
   }
 
-  std::uint64_t GetClientLimit(std::uint64_t usable_size) const {
-    return client_fraction_ * (usable_size - GetBackgroundReserve(usable_size));
+  std::uint64_t GetClientLimit(std::uint64_t usable_size, double added_fraction = 0) const {
+    return (client_fraction_ + added_fraction) * (usable_size - GetBackgroundReserve(usable_size));
   }
 
   std::uint64_t GetClientCapacity(std::uint64_t usable_size) const {
@@ -361,8 +364,9 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     const std::uint64_t size = segments_.GetUsableSize();
     if (priority == IoPriority::kBackground) return size;
     const std::optional<DiskSpace> space = devices_.disk->GetSpace();
-    if (!space || client_fraction_ == 1) return GetClientLimit(size);
-    return GetClientLimit(std::min(size, GetUsableSize(space->size + space->free_size)));
+    if (!space || client_fraction_ == 1) return GetClientLimit(size, borrowed_fraction_);
+    return GetClientLimit(std::min(size, GetUsableSize(space->size + space->free_size)),
+                          borrowed_fraction_);
   }
 
   bool CanReserve(std::uint64_t charge, IoPriority priority) const {
@@ -488,6 +492,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   std::deque<PendingAppend> unadmitted_;
   std::uint64_t reserved_size_ = 0;
   double client_fraction_ = 1;
+  double borrowed_fraction_ = 0;
   std::uint64_t epoch_ = 0;
   std::map<std::uint64_t, std::size_t> pending_counts_;
   Condition append_finished_;

@@ -215,8 +215,9 @@ class Store {
   // Whether a record with `size` bytes of data, appended now, is certain not to fail with ENOSPC.
   virtual bool HasFreeSpace(std::uint64_t size) const = 0;
   // Lets foreground records fill only `fraction` of the capacity, and lowers the reported capacity
-  // likewise. Initially 1.
-  virtual void SetClientFraction(double fraction) = 0;
+  // likewise. Initially 1. They may exceed that by `borrowed_fraction`, which is not reported,
+  // because other servers report that space.
+  virtual void SetClientFraction(double fraction, double borrowed_fraction) = 0;
   // Finishes when every record appended before the call has committed or failed.
   virtual Task<> WaitForPendingAppends() = 0;
 

@@ -1,6 +1,4 @@
-#include <gtest/gtest-spi.h>
-
-#include "redundancy/space/space_reporter.h"
+#include "redundancy/space/peer_space.h"
 #include "simulation/scenario.h"
 
 namespace stripeflow::simulation {
@@ -84,8 +82,6 @@ TEST(GrowthTest, FileThatReplacesADeletedOneGetsAllServers) {
 class UnequalDisksTest : public testing::TestWithParam<Duration> {};
 INSTANTIATE_TEST_SUITE_P(, UnequalDisksTest, testing::Values(0s, 5s));
 
-// A known issue without a delay: the small servers still report their shortage, so the file leaves
-// them out.
 TEST_P(UnequalDisksTest, CheckpointFitsIntoTheSpaceOfADeletedOne) {
   constexpr std::uint64_t kCallSize = 256 * kKiB;
   ClusterConfig config = {.server_count = 8};
@@ -110,12 +106,7 @@ TEST_P(UnequalDisksTest, CheckpointFitsIntoTheSpaceOfADeletedOne) {
   scenario.RunFor(10s);
   SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
   scenario.RunFor(GetParam());
-  const std::uint64_t next_size = fill_file();
-  if (GetParam() == 0s) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(next_size, min_size), "next_size");
-  } else {
-    EXPECT_GE(next_size, min_size);
-  }
+  EXPECT_GE(fill_file(), min_size);
 }
 
 TEST(GrowthTest, AFullServerGetsNewFilesIfItsPeersAreFullToo) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 
 namespace stripeflow::simulation {
@@ -68,8 +66,6 @@ TEST_F(RebuildReserveTest, ClusterThatWasFilledWithoutOneServerIsRebuiltAfterIts
   ExpectFilesIntact();
 }
 
-// A known issue: a server that is not rebuilt yet is no spare of these files, so its part of the
-// reserve is of no use to them.
 TEST_F(RebuildReserveTest, ClusterThatWasFilledBeforeARebuildIsRebuiltAfterTheServersReturn) {
   config_.rebuild_delay = 5min;
   scenario_.emplace(config_);
@@ -80,10 +76,9 @@ TEST_F(RebuildReserveTest, ClusterThatWasFilledBeforeARebuildIsRebuiltAfterTheSe
   GetServer(0).Start();
   ASSERT_TRUE(scenario_->RunUntilHealthy());
   CutPowerOfDomain(2);
-  scenario_->RunFor(2 * config_.rebuild_delay);
+  scenario_->RunFor(config_.rebuild_delay);
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuildOfDomain(2));
   ExpectFilesIntact();
-  const bool is_rebuilt = scenario_->GetView().FindServer(2)->shard.is_rebuilt;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
 }
 
 TEST_F(RebuildReserveTest, ClusterThatClientsHaveFilledIsRebuiltAndSurvivesASecondLoss) {
@@ -183,6 +178,39 @@ TEST_F(RebuildReserveTest, RebuildTakesNoSpaceFromClientsAndResumesAfterAPowerLo
   ASSERT_FALSE(scenario_->GetView().FindServer(0)->shard.is_rebuilt);
   WaitForRebuildOfDomain(0);
   scenario_->Write(scenario_->CreateFile("/after"), {0, kFileSize});
+  ExpectFilesIntact();
+}
+
+TEST_F(RebuildReserveTest, DivisionIntoPoolsKeepsTheCapacityUntilTheOldFilesAreDeleted) {
+  config_.server_count = 7;
+  config_.pool_limits = {4, 4};
+  scenario_.emplace(config_);
+  FillCluster();
+  RemoveFiles(files_.size() / 8);
+  const std::uint64_t capacity = GetServer(0).GetStatus().space.capacity_bytes;
+  scenario_->history.allowances().is_disk_full = false;
+  scenario_->AddServer();
+  const auto is_divided = [&] { return scenario_->GetView().pool_links.size() == 2; };
+  ASSERT_TRUE(scenario_->RunUntil(is_divided, 1min, "expected two pools"));
+  scenario_->RunFor(5s);
+  scenario_->Write(*files_.begin()->second, {kFileSize, kFileSize});
+  RemoveFiles(files_.size());
+  scenario_->RunFor(30s);
+  EXPECT_LT(GetServer(0).GetStatus().space.capacity_bytes, capacity * 7 / 8);
+}
+
+TEST_F(RebuildReserveTest, AddedServerIsRebuiltAfterNewFilesHaveFilledIt) {
+  config_.server_count = 8;
+  scenario_.emplace(config_);
+  FillCluster();
+  for (int count = 0; count < 3; ++count) scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(10s);
+  FillCluster();
+  const SpaceStatus space = GetServer(10).GetStatus().space;
+  ASSERT_LT(space.available_bytes, space.capacity_bytes / 4);
+  CutPowerOfDomain(10);
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuildOfDomain(10));
   ExpectFilesIntact();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
 #include "base/event_loop.h"
@@ -7,7 +8,7 @@
 
 namespace stripeflow::client {
 
-// Internal: a slow server ended the flow with Bypass.
+// Internal: a slow or overfull server ended the flow with Bypass.
 inline constexpr int kBypassedError = ETIME;
 
 // The latest load report of each server, for one direction.
@@ -37,9 +38,31 @@ class LoadTable {
     return report.IsSlow() ? 1.0 * report.rate_kib_per_s / report.peer_rate_kib_per_s : 1;
   }
 
+  // Records that `server` has answered Bypass because it is fuller than its peers, to a record that
+  // was assigned to it at `choice_count`. Only another record tells whether it still is. The mark
+  // therefore ends, after a multiple of the records that were assigned before the answer came.
+  void MarkOverfull(ServerId server, std::uint64_t choice_count) {
+    const std::uint64_t duration = kOverfullDurationFactor * (choice_count_ - choice_count);
+    overfull_end_counts_[server] =
+        choice_count_ + std::clamp(duration, kMinOverfullDuration, kMaxOverfullDuration);
+  }
+  bool IsOverfull(ServerId server) const { return overfull_end_counts_.contains(server); }
+  bool HasOverfullServer() const { return !overfull_end_counts_.empty(); }
+  // Call for each choice of a holder or delegate.
+  void CountChoice() {
+    ++choice_count_;
+    std::erase_if(overfull_end_counts_,
+                  [this](const auto& entry) { return choice_count_ >= entry.second; });
+  }
+  std::uint64_t choice_count() const { return choice_count_; }
+
  private:
   // A server that gets no work sends no reports, so it would otherwise be avoided forever.
   static constexpr Duration kMaxReportAge = 30s;
+  // In choices.
+  static constexpr std::uint64_t kOverfullDurationFactor = 8;
+  static constexpr std::uint64_t kMinOverfullDuration = 32;
+  static constexpr std::uint64_t kMaxOverfullDuration = 1 << 14;
 
   struct Entry {
     LoadReport report;
@@ -56,6 +79,8 @@ class LoadTable {
 
   const Clock& clock_;
   std::unordered_map<ServerId, Entry> entries_;
+  std::map<ServerId, std::uint64_t> overfull_end_counts_;
+  std::uint64_t choice_count_ = 0;
 };
 
 }  // namespace stripeflow::client

@@ -51,6 +51,28 @@ ServerId ChooseServer(Call& call, const std::vector<ServerId>& candidates) {
   return loads.GetQueueDelay(second) < loads.GetQueueDelay(first) ? second : first;
 }
 
+std::vector<ServerId> ExcludeOverfull(Call& call, std::vector<ServerId> servers) {
+  const LoadTable& loads = call.servers().write_loads();
+  std::erase_if(servers, [&](ServerId server) { return loads.IsOverfull(server); });
+  return servers;
+}
+
+ServerId ChooseServerWithRoom(Call& call, const std::vector<ServerId>& candidates) {
+  LoadTable& loads = call.servers().write_loads();
+  loads.CountChoice();
+  if (!loads.HasOverfullServer()) return ChooseServer(call, candidates);
+  const std::vector<ServerId> with_room = ExcludeOverfull(call, candidates);
+  return ChooseServer(call, with_room.empty() ? candidates : with_room);
+}
+
+bool RecordIfOverfull(Call& call, ServerId server, const Status& error,
+                      std::uint64_t choice_count) {
+  LoadTable& loads = call.servers().write_loads();
+  if (error.code() != kBypassedError || loads.IsSlow(server)) return false;
+  loads.MarkOverfull(server, choice_count);
+  return true;
+}
+
 TimePoint FailoverWatch::StartProbe() {
   initial_reply_count_ = link_.reply_count();
   link_.StartProbe();
@@ -106,7 +128,12 @@ Status ServerSelector::RecordFailure(ServerId server, const Status& error) {
   last_error_ = error;
   call_.RecordFailover(error);
   const ServerInfo* info = call_.engine().meta.cached_view()->FindServer(server);
-  const bool is_rebuilt = error.code() == kNoDiskError && info != nullptr && info->shard.is_rebuilt;
+  // An absent spare may have been absent since before the file's creation.
+  const Layout& layout = call_.layout();
+  const bool is_spare =
+      std::ranges::count(std::span(layout.servers).subspan(layout.stripe_count), server) != 0;
+  const bool is_rebuilt =
+      error.code() == kNoDiskError && (is_spare || (info != nullptr && info->shard.is_rebuilt));
   has_rebuilt_server_ |= is_rebuilt;
   has_transient_failure_ |= is_transient && !is_rebuilt;
   if (error.code() == ENOSPC) full_disk_error_ = error;

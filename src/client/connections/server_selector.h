@@ -21,6 +21,14 @@ std::vector<ServerId> ExcludeServers(std::vector<ServerId> servers, std::vector<
 // the least loaded would send every client to the same server.
 ServerId ChooseServer(Call& call, const std::vector<ServerId>& candidates);
 
+// Returns the `servers` that are not known to be fuller than their peers, in order.
+std::vector<ServerId> ExcludeOverfull(Call& call, std::vector<ServerId> servers);
+// Like ChooseServer, for a record that takes space. An overfull server is the last choice.
+ServerId ChooseServerWithRoom(Call& call, const std::vector<ServerId>& candidates);
+// Returns whether `error`, of a flow to `server`, means that it is overfull, and records that. See
+// LoadTable::MarkOverfull for `choice_count`.
+bool RecordIfOverfull(Call& call, ServerId server, const Status& error, std::uint64_t choice_count);
+
 // Decides when to stop waiting for a server that a call can do without. A server that is merely as
 // busy as the others answers probes, and keeps the work: moving it would add to the load.
 class FailoverWatch {

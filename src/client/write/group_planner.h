@@ -16,6 +16,7 @@ struct FragmentIndex {
 struct ShareShape {
   DomainId domain = 0;
   std::size_t fragment_count = 0;
+  bool is_counted = true;  // Whether its fragments count toward `max_member_count`.
 };
 
 // Divides the fragments of one slice into parity groups of similar size. A group has at most one

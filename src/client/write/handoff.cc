@@ -14,7 +14,7 @@ constexpr int kMaxDelegateCount = 4;
 ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
   const ServerId home = fragment.member.fragment.home;
   const std::vector<ServerId> preferred = ListPreferredServers(call);
-  if (!call.has_parity()) return ChooseServer(call, ExcludeServers(preferred, {home}));
+  if (!call.has_parity()) return ChooseServerWithRoom(call, ExcludeServers(preferred, {home}));
   const Placement& placement = call.GetPlacement();
   const std::vector<ServerId> candidates = placement.ListDelegates(home, preferred);
   std::vector<ServerId> occupied;
@@ -23,8 +23,9 @@ ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
     std::erase(occupied, home);
     std::ranges::copy(fragment.group->ListHolders(), std::back_inserter(occupied));
   }
-  const std::vector<ServerId> outside = placement.ExcludeDomains(candidates, std::move(occupied));
-  return ChooseServer(call, outside.empty() ? candidates : outside);
+  const std::vector<ServerId> outside =
+      placement.ExcludeDomains(ExcludeOverfull(call, candidates), std::move(occupied));
+  return ChooseServerWithRoom(call, outside.empty() ? candidates : outside);
 }
 
 // The time that the delegate gets doubles with `timeout_count`.
@@ -36,7 +37,11 @@ Task<Status> TryDelegate(WriteSlice& slice, PendingFragment& fragment, ServerId 
   LoadTable& loads = call.servers().write_loads();
   const Duration interval = loads.GetQueueDelay(delegate) + call.servers().GetCommitTimeout();
   FailoverWatch watch(call, delegate, loads, interval * (1 << std::min(timeout_count, 10)));
-  co_return co_await watch.Run(WriteFragmentToDelegate(slice, fragment, delegate, allows_bypass));
+  const std::uint64_t choice_count = loads.choice_count();
+  const Status status =
+      co_await watch.Run(WriteFragmentToDelegate(slice, fragment, delegate, allows_bypass));
+  RecordIfOverfull(call, delegate, status, choice_count);
+  co_return status;
 }
 
 // Without a home to fall back on, slow servers serve too. Returns kFencedError once the home is

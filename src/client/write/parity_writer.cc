@@ -84,6 +84,9 @@ Task<Status> SendRow(WriteSlice& slice, PendingGroup& group, std::size_t row_ind
     const Result<WriteAck> ack = co_await flow.Run(slice.start_time, allows_bypass);
     if (ack.ok()) {
       row.position = ack->position;
+    } else if (RecordIfOverfull(slice.call, row.holder, ack.status(), row.choice_count)) {
+      // Only later groups avoid it: this one may have no other holder unless it is split.
+      allows_bypass = false;
     } else {
       SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(ack.status()));
     }
@@ -142,8 +145,10 @@ Task<Status> ResendFencedMembers(WriteSlice& slice, PendingGroup& group) {
 Task<Status> WriteSubgroup(WriteSlice& slice, const PendingGroup& group,
                            std::vector<PendingFragment*> fragments, bool resends_members) {
   PendingGroup subgroup(std::move(fragments), group.rows.size());
-  for (std::size_t index = 0; index < group.rows.size(); ++index)
+  for (std::size_t index = 0; index < group.rows.size(); ++index) {
     subgroup.rows[index].holder = group.rows[index].holder;
+    subgroup.rows[index].choice_count = group.rows[index].choice_count;
+  }
   subgroup.was_sent = group.was_sent;
   subgroup.is_pinned = group.is_pinned;
   if (resends_members) SF_CO_RETURN_IF_ERROR(co_await ResendFencedMembers(slice, subgroup));
@@ -198,6 +203,7 @@ Task<Status> ChooseFallbackHolders(Call& call, ServerSelector& selector, Pending
     std::ranges::copy(group.ListHolders(), std::back_inserter(occupied));
     SF_CO_ASSIGN_OR_RETURN(row.holder,
                            co_await selector.ChooseFallback(placement.ExpandToDomains(occupied)));
+    row.choice_count = call.servers().write_loads().choice_count();
   }
   co_return Status();
 }

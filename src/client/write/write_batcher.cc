@@ -221,7 +221,8 @@ std::vector<std::shared_ptr<WriteBatcher::SharedRequest>> WriteBatcher::StartGro
   std::ranges::stable_sort(members, std::greater(), &Member::size);
   Call& call = entries[0]->slice_.call;
   const std::vector<ServerId> preferred = ListPreferredServers(call);
-  GroupPacker packer(std::min(GetMaxMemberCount(call, preferred), kMaxSharedMemberCount));
+  GroupPacker packer(
+      std::min(GetMaxMemberCount(call, ExcludeOverfull(call, preferred)), kMaxSharedMemberCount));
   const Placement& placement = call.GetPlacement();
   std::vector<std::shared_ptr<SharedRequest>> requests;
   for (const Member& member : members) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/crc32c.h"
 #include "base/streaming_copy.h"
@@ -49,6 +50,31 @@ void SealGroup(PendingGroup& group, bool is_streamed) {
     }
   }
   group.FinishParity();
+}
+
+// Returns the limit for PlanGroups that leaves each group its holders outside the domains whose
+// `preferred` servers are all overfull. Their members cost no such holder, so they are not counted.
+std::size_t LimitMembers(Call& call, const std::vector<ServerId>& preferred,
+                         std::vector<ShareShape>& shapes) {
+  const std::size_t max_count = GetMaxMemberCount(call, preferred);
+  if (!call.servers().write_loads().HasOverfullServer()) return max_count;
+  const Placement& placement = call.GetPlacement();
+  const std::vector<ServerId> with_room = ExcludeOverfull(call, preferred);
+  std::set<DomainId> overfull_domains;
+  for (const ServerId server : placement.ExcludeDomains(preferred, with_room))
+    overfull_domains.insert(placement.GetDomain(server));
+  const auto is_overfull = [&](const ShareShape& shape) {
+    return overfull_domains.contains(shape.domain);
+  };
+  const std::size_t overfull_share_count = std::ranges::count_if(shapes, is_overfull);
+  // If most are overfull, smaller groups would only add parity.
+  if (overfull_domains.size() >= max_count || 2 * overfull_share_count > shapes.size())
+    return max_count;
+  if (max_count == kMaxGroupMemberCount &&
+      placement.CountDomains(with_room) >= max_count + call.GetParityCount())
+    return max_count;
+  for (ShareShape& shape : shapes) shape.is_counted = !is_overfull(shape);
+  return max_count - overfull_domains.size();
 }
 
 }  // namespace
@@ -114,7 +140,8 @@ void PendingGroup::ChooseHolders(Call& call, std::vector<ServerId> candidates) {
   }
   for (PendingRow& row : rows) {
     if (row.holder != kNoServer || candidates.empty()) continue;
-    row.holder = ChooseServer(call, candidates);
+    row.holder = ChooseServerWithRoom(call, candidates);
+    row.choice_count = call.servers().write_loads().choice_count();
     occupy_domain(row.holder);
   }
 }
@@ -184,7 +211,8 @@ void WriteSlice::PlanParity() {
     shapes.push_back({placement.GetDomain(share.home), share.fragments.size()});
   }
   const std::uint64_t plan_id = call.loop().GenerateRandom();
-  const auto plan = PlanGroups(shapes, GetMaxMemberCount(call, preferred), plan_id);
+  const std::size_t max_member_count = LimitMembers(call, preferred, shapes);
+  const auto plan = PlanGroups(shapes, max_member_count, plan_id);
   groups.reserve(plan.size());
   for (std::size_t group_index = 0; group_index < plan.size(); ++group_index) {
     PendingGroup& group =

@@ -29,7 +29,8 @@ struct PendingFragment {
 
 // One record of a group. See parity_code.h.
 struct PendingRow {
-  ServerId holder = kNoServer;  // The planned one, until it is replaced.
+  ServerId holder = kNoServer;     // The planned one, until it is replaced.
+  std::uint64_t choice_count = 0;  // See LoadTable::MarkOverfull.
   ByteVector parity;  // Empty for a group of one, which is sent from the fragment's buffers.
   std::uint32_t crc = 0;
   // These two refer to the group's current `id`.

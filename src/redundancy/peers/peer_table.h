@@ -26,6 +26,7 @@ struct ReachabilityRequest;
 struct ReconstructRequest;
 struct RelayRequest;
 struct ReplicateMarksRequest;
+struct StatusRequest;
 
 template <typename T, typename... Types>
 concept AnyOf = (std::is_same_v<T, Types> || ...);
@@ -35,8 +36,8 @@ concept AnyOf = (std::is_same_v<T, Types> || ...);
 template <typename Request>
 inline constexpr bool kAwaitsPublication =
     !AnyOf<Request, FetchFragmentRequest, FetchParityRequest, GetMarksRequest, LastVersionRequest,
-           PinRequest, ReachabilityRequest, ReconstructRequest, RelayRequest,
-           ReplicateMarksRequest>;
+           PinRequest, ReachabilityRequest, ReconstructRequest, RelayRequest, ReplicateMarksRequest,
+           StatusRequest>;
 
 // The other servers: their addresses, their fences and the connections to them. This server is
 // listed too, and is called like any other.

@@ -5,13 +5,28 @@
 namespace stripeflow {
 namespace {
 
-// A lost domain is rebuilt within its pool. Returns nullopt if that is the whole cluster.
-std::optional<ClusterView> RestrictToPool(const ClusterView& view, PoolId pool) {
-  if (view.pool_links.empty() || pool == kNoPool) return std::nullopt;
-  ClusterView pool_view = view;
-  std::erase_if(pool_view.servers,
-                [pool](const ServerInfo& server) { return server.pool != pool; });
-  return pool_view;
+// A server is watched for this long after it was down or slow, and then while it lags.
+constexpr Duration kMinWatchDuration = 1min;
+// More are down only in an outage of the cluster, which leaves them all equally full.
+constexpr std::size_t kMaxWatchedCount = 64;
+
+ClusterView RestrictView(ClusterView view, const Function<bool(const ServerInfo&)>& is_kept) {
+  std::erase_if(view.servers, [&](const ServerInfo& server) { return !is_kept(server); });
+  return view;
+}
+
+bool HasLiveNeighbor(const ClusterView& view, ServerId id) {
+  return std::ranges::any_of(view.servers,
+                             [&](const ServerInfo& server) {
+                               return server.HasLiveDisk() &&
+                                      server.GetDomain() == view.GetDomain(id);
+                             }) &&
+         view.CountDomains() > 1;
+}
+
+// Including the reserve.
+double GetCapacity(const StoreStatistics& space) {
+  return space.capacity_bytes + space.withheld_bytes + 1;
 }
 
 }  // namespace
@@ -24,26 +39,124 @@ ReserveKeeper::ReserveKeeper(RedundancyContext& context)
 }
 
 void ReserveKeeper::UpdateLimit() {
-  const ClusterView& cluster_view = context_.peers.view();
-  if (std::exchange(view_revision_, cluster_view.revision) != cluster_view.revision)
-    pool_view_ = RestrictToPool(cluster_view, cluster_view.GetPool(context_.server_id()));
-  const ClusterView& view = pool_view_ ? *pool_view_ : cluster_view;
+  UpdateViews();
+  const ClusterView& view = pool_view_ ? *pool_view_ : context_.peers.view();
   const StoreStatistics space = context_.store.GetStatistics();
   min_used_bytes_ = std::min(min_used_bytes_, space.used_bytes);
   if (std::ranges::none_of(view.servers, &ServerInfo::HasAbsentDisk)) {
     copied_bytes_ = 0;
     min_used_bytes_ = UINT64_MAX;
   }
-  const double capacity = space.capacity_bytes + space.withheld_bytes + 1;
-  const double fraction =
-      GetClientFraction(view, context_.options.reserve_policy, copied_bytes_ / capacity,
-                        min_used_bytes_ / capacity, capacity);
+  double fraction = ComputeFraction(view, space);
+  spanning_bytes_ = linked_view_ ? std::min(spanning_bytes_, space.used_bytes) : 0;
+  if (spanning_bytes_ != 0) {
+    // Those files are rebuilt on all their pools, which takes less of each server.
+    const double linked_fraction = std::max(ComputeFraction(*linked_view_, space), fraction);
+    fraction += (linked_fraction - fraction) *
+                std::min(spanning_bytes_ / GetCapacity(space) / linked_fraction, 1.0);
+  }
   // The copies of a shard that has returned stay until the end of its repair.
   const bool has_copies = std::ranges::any_of(view.servers, [this](const ServerInfo& server) {
     return server.shard.has_returned && server.id != context_.server_id();
   });
   client_fraction_ = has_copies ? std::max(client_fraction_, fraction) : fraction;
-  context_.store.SetClientFraction(client_fraction_);
+  UpdateLags(view, space);
+  borrowed_fraction_ = ComputeBorrowedFraction(view);
+  context_.store.SetClientFraction(client_fraction_, borrowed_fraction_);
+}
+
+// A lost domain is rebuilt within its pool.
+void ReserveKeeper::UpdateViews() {
+  const ClusterView& view = context_.peers.view();
+  if (std::exchange(view_revision_, view.revision) == view.revision) return;
+  const std::size_t previous_size = pool_view_ ? pool_view_->servers.size() : SIZE_MAX;
+  pool_view_.reset();
+  linked_view_.reset();
+  const ServerId self = context_.server_id();
+  const PoolId pool = view.GetPool(self);
+  if (view.pool_links.empty() || pool == kNoPool) return;
+  pool_view_ = RestrictView(view, [pool](const ServerInfo& server) { return server.pool == pool; });
+  if (pool_view_->servers.size() < previous_size) spanning_bytes_ = UINT64_MAX;
+  if (pool >= view.pool_links.size() || view.pool_links[pool] == MakePoolSet(pool)) return;
+  linked_view_ = RestrictView(
+      view, [&](const ServerInfo& server) { return view.MayShareFile(self, server.id); });
+}
+
+double ReserveKeeper::ComputeFraction(const ClusterView& view, const StoreStatistics& space) const {
+  const double capacity = GetCapacity(space);
+  return GetClientFraction(view, context_.options.reserve_policy, copied_bytes_ / capacity,
+                           min_used_bytes_ / capacity, capacity);
+}
+
+void ReserveKeeper::UpdateLags(const ClusterView& view, const StoreStatistics& space) {
+  for (const ServerInfo& server : view.servers) {
+    if (server.HasLiveDisk()) seen_servers_.insert(server.id);
+    // One that has not been seen is probably starting together with this one.
+    if (server.HasLiveDisk() || (!server.IsActing() && !seen_servers_.contains(server.id)) ||
+        server.shard.is_evacuating) {
+      continue;
+    }
+    NoteLaggingServer(server.id);
+    RecordLag(server.id, UINT64_MAX);
+  }
+  for (auto& [id, lag] : lags_) {
+    lag.min_used_bytes = std::min(lag.min_used_bytes, space.used_bytes);
+    lag.fraction =
+        std::min(lag.measured_bytes, space.used_bytes - lag.min_used_bytes) / GetCapacity(space);
+    lag.live_fraction =
+        view.IsActing(id) ? std::min(lag.live_fraction, lag.fraction) : lag.fraction;
+  }
+  std::erase_if(lags_, [&](const auto& entry) {
+    const ServerInfo* server = view.FindServer(entry.first);
+    const bool is_recent = context_.loop.Now() < entry.second.note_time + kMinWatchDuration;
+    return server == nullptr || server->shard.is_evacuating ||
+           (entry.second.fraction < kSpaceResolution && !is_recent);
+  });
+}
+
+double ReserveKeeper::ComputeBorrowedFraction(const ClusterView& view) const {
+  std::vector<double> lags;
+  double acting_lag = 0;
+  for (const auto& [id, lag] : lags_) {
+    const bool is_acting = view.IsActing(id);
+    if (!is_acting && lag.fraction < kSpaceResolution) continue;
+    // The other disks of its domain are the only delegates and holders that keep a group whole.
+    // What they take in its place does not change the size of the domain, nor that of any rebuild.
+    if (view.GetDomain(id) == view.GetDomain(context_.server_id()) && view.CountDomains() > 1)
+      return GetMaxBorrowedFraction(client_fraction_);
+    if (lag.live_fraction >= kSpaceResolution) lags.push_back(lag.live_fraction);
+    if (is_acting && HasLiveNeighbor(view, id))
+      acting_lag = std::max(acting_lag, lag.fraction - lag.live_fraction);
+  }
+  // GetClientFraction allows for an absent disk, but not for the narrower groups that relieve the
+  // rest of its domain.
+  if (acting_lag != 0) lags.push_back(acting_lag);
+  return GetBorrowedFraction(view, client_fraction_, lags);
+}
+
+void ReserveKeeper::NoteLaggingServer(ServerId server) {
+  if (server != context_.server_id() && (lags_.size() < kMaxWatchedCount || IsWatched(server)))
+    lags_[server].note_time = context_.loop.Now();
+}
+
+void ReserveKeeper::RecordLag(ServerId server, std::uint64_t lag_bytes) {
+  if (const auto lag = lags_.find(server); lag != lags_.end())
+    lag->second.measured_bytes = lag_bytes;
+}
+
+bool ReserveKeeper::IsLagging(ServerId server) const {
+  const auto lag = lags_.find(server);
+  return lag != lags_.end() && lag->second.fraction >= kSpaceResolution && borrowed_fraction_ != 0;
+}
+
+bool ReserveKeeper::IsBorrowing() const {
+  return borrowed_fraction_ != 0 && context_.store.GetStatistics().available_bytes == 0;
+}
+
+std::uint64_t ReserveKeeper::GetUsableBytes(const StoreStatistics& space) const {
+  if (borrowed_fraction_ == 0) return space.available_bytes;
+  const double limit = (client_fraction_ + borrowed_fraction_) * GetCapacity(space);
+  return std::max<double>(limit - space.used_bytes, space.available_bytes);
 }
 
 void ReserveKeeper::NoteCopy(const Fragment& fragment) {
@@ -56,7 +169,7 @@ void ReserveKeeper::NoteCopy(const Fragment& fragment) {
 Task<> ReserveKeeper::SaveProgress() {
   while (true) {
     co_await SleepFor(context_.loop, kHeartbeatInterval);
-    if (min_used_bytes_ != UINT64_MAX) UpdateLimit();
+    if (min_used_bytes_ != UINT64_MAX || spanning_bytes_ != 0 || !lags_.empty()) UpdateLimit();
     if (copied_bytes_ == context_.store.GetVariable(Variable::kRebuildCopiedBytes)) continue;
     const Record record = SetVariable{Variable::kRebuildCopiedBytes, copied_bytes_};
     // After a failure, the next round tries again.

@@ -23,7 +23,7 @@ class ActingStore final : public Store {
   std::optional<StoreIdentity> GetIdentity() const override { return identity_; }
   Incarnation GetLastIncarnation() const override { return options_.incarnation; }
   bool WasClosedCleanly() const override { return false; }
-  void SetClientFraction(double /*fraction*/) override {}
+  void SetClientFraction(double /*fraction*/, double /*borrowed_fraction*/) override {}
   bool HasLostRecords() const override { return false; }
   Task<Status> VerifyAllSegments() override { co_return Status(); }
   Task<Status> Start(StoreIdentity identity, Incarnation incarnation) override;

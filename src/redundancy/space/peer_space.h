@@ -1,0 +1,49 @@
+#pragma once
+
+#include "protocol/space_status.h"
+#include "redundancy/space/reserve_keeper.h"
+
+namespace stripeflow {
+
+// Whether new files should leave out a server with `space`. Its limit is higher while it
+// `was_short`.
+bool IsShortOfSpace(const SpaceStatus& space, std::uint64_t mean_available_bytes, bool was_short);
+
+// Compares this server's space with that of a sample of its peers. Layouts, holders, delegates and
+// the reserve all follow that comparison. It is repeated after each 1/64 of the capacity that
+// clients fill, so its cost and its precision do not depend on the size or the rate of the disk.
+class PeerSpace {
+ public:
+  PeerSpace(RedundancyContext& context, ReserveKeeper& reserve)
+      : context_(context), reserve_(reserve) {}
+
+  // See RedundancyManager::CheckOverfull. It starts a comparison if one is due.
+  bool CheckOverfull();
+  // Returns IsShortOfSpace. It asks the peers only while the disk is nearly full or overfull.
+  Task<bool> CheckShortage();
+
+ private:
+  struct Sample {
+    ServerId server = kNoServer;
+    SpaceStatus space;
+    StoreStatistics own_space;  // When the reply arrived.
+  };
+
+  Task<> Compare();
+  std::vector<ServerId> ChoosePeers() const;
+  // Leaves out the servers that do not answer.
+  Task<std::vector<Sample>> FetchSamples(std::vector<ServerId> servers);
+  bool ExceedsMostPeers(const std::vector<Sample>& samples) const;
+  // Its available space includes what this server may borrow.
+  SpaceStatus GetOwnSpace() const;
+
+  RedundancyContext& context_;
+  ReserveKeeper& reserve_;
+  std::uint64_t compared_bytes_ = 0;      // The used space at the start of the last comparison.
+  std::optional<TimePoint> excess_time_;  // Since when ExceedsMostPeers holds.
+  bool is_short_ = false;
+  bool is_overfull_ = false;
+  TaskScope comparisons_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,230 @@
+#include <random>
+
+#include "simulation/scenario.h"
+
+// Rotating checkpoints that nearly fill hosts of several disks. ENOSPC is a violation.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::size_t kRankCount = 8;
+constexpr std::uint64_t kCallSize = 16 * kStripeSize;
+constexpr std::uint64_t kDiskRate = 256 * kKiB;
+constexpr ServerId kFaultyServer = 1;
+
+enum class Fault : std::uint8_t {
+  kLostDisk,
+  kLostHost,
+  kEmptiedDisk,
+  kSlowDisk,
+  kReturningDisk,
+  kReturningHost,
+  kAddedHost,
+};
+constexpr std::array kFaultNames = {"LostDisk",      "LostHost",      "EmptiedDisk", "SlowDisk",
+                                    "ReturningDisk", "ReturningHost", "AddedHost"};
+
+struct Plan {
+  std::uint32_t host_count = 0;
+  std::uint32_t disk_count = 0;  // Of each host.
+  Fault fault = Fault::kLostDisk;
+  double fill_fraction = 0.95;  // Of the healthy cluster's capacity, for a checkpoint with parity.
+  double fault_fraction = 0.5;  // Of the first checkpoint, which is written before the fault.
+  std::uint8_t parity_count = 1;
+  std::uint64_t seed = 1;
+};
+
+std::string DescribePlan(const Plan& plan) {
+  return fmt::format("{}_{}x{}_Parity{}_Fill{:.0f}_At{:.0f}_Seed{}",
+                     kFaultNames.at(static_cast<std::size_t>(plan.fault)), plan.host_count,
+                     plan.disk_count, plan.parity_count, 100 * plan.fill_fraction,
+                     100 * plan.fault_fraction, plan.seed);
+}
+
+void PrintTo(const Plan& plan, std::ostream* output) { *output << DescribePlan(plan); }
+
+ClusterConfig MakeConfig(const Plan& plan) {
+  ClusterConfig config = {.server_count = plan.host_count * plan.disk_count,
+                          .domain_count = plan.host_count,
+                          .parity_count = plan.parity_count,
+                          .rebuild_delay = plan.fault <= Fault::kLostHost ? 5s : 10min,
+                          .reserve_policy = ReservePolicy::kOn,
+                          .scan_page_size = 128};
+  config.store.capacity = 4 * kMiB;
+  config.drive.bytes_per_second = kDiskRate;
+  return config;
+}
+
+class Rotation {
+ public:
+  explicit Rotation(const Plan& plan) : plan_(plan), scenario_(MakeConfig(plan), plan.seed) {}
+
+  void Run() {
+    scenario_.RunFor(3s);  // The servers compute their reserves.
+    call_count_ = MeasureCallCount();
+    const auto early_count = static_cast<std::size_t>(call_count_ * plan_.fault_fraction);
+    if (plan_.fault == Fault::kReturningDisk || plan_.fault == Fault::kReturningHost) {
+      for (const ServerId id : ListFaultyServers()) GetServer(id).CutPower();
+      scenario_.RunFor(15s);
+    }
+    ReplaceFiles();
+    WriteCalls(0, early_count);
+    InjectFault();
+    WriteCalls(early_count, call_count_);
+    WaitUntilProtected();
+    ReadFiles();
+    scenario_.RunFor(8s);  // A shortage takes 4 s to be reported.
+    ReplaceFiles();
+    WriteCalls(0, call_count_);
+  }
+
+ private:
+  ServerNode& GetServer(ServerId id) { return *scenario_.servers()[id]; }
+
+  std::vector<ServerId> ListFaultyServers() const {
+    if (plan_.fault == Fault::kLostHost || plan_.fault == Fault::kReturningHost)
+      return scenario_.ListDomain(kFaultyServer);
+    return {kFaultyServer};
+  }
+
+  SpaceStatus GetTotalSpace() const {
+    std::vector<SpaceStatus> spaces;
+    for (const auto& server : scenario_.servers()) spaces.push_back(server->GetStatus().space);
+    return SumSpace(spaces);
+  }
+
+  // Extrapolates from the space that a few calls of each rank use.
+  std::size_t MeasureCallCount() {
+    constexpr std::size_t kSampleCount = 4;
+    ReplaceFiles();
+    WriteCalls(0, kSampleCount);
+    const SpaceStatus space = GetTotalSpace();
+    return plan_.fill_fraction * space.capacity_bytes / space.used_bytes * kSampleCount;
+  }
+
+  void ReplaceFiles() {
+    const auto get_name = [](std::size_t rank) { return fmt::format("/rank-{}", rank); };
+    for (std::size_t rank = 0; rank < files_.size(); ++rank)
+      SF_EXPECT_OK(scenario_.Run(scenario_.client().Move(get_name(rank), kNoName, kLongTimeout)));
+    files_.clear();
+    for (std::size_t rank = 0; rank < kRankCount; ++rank)
+      files_.push_back(&scenario_.CreateFile(get_name(rank)));
+  }
+
+  Task<Status> WriteRank(std::size_t rank, std::size_t first_index, std::size_t end_index) {
+    for (std::size_t index = first_index; index < end_index; ++index) {
+      const std::vector<Extent> extents(1, {index * kCallSize, kCallSize});
+      SF_CO_RETURN_IF_ERROR(
+          co_await scenario_.client(rank % 2).Write(*files_[rank], extents, kLongTimeout));
+    }
+    co_return Status();
+  }
+
+  void WriteCalls(std::size_t first_index, std::size_t end_index) {
+    if (testing::Test::HasFailure()) return;
+    std::vector<std::shared_ptr<std::optional<Status>>> ranks;
+    for (std::size_t rank = 0; rank < kRankCount; ++rank)
+      ranks.push_back(scenario_.Start(WriteRank(rank, first_index, end_index), rank % 2));
+    for (const auto& rank : ranks) ASSERT_EQ(scenario_.Wait(rank).message(), "") << DescribeSpace();
+  }
+
+  std::string DescribeSpace() const {
+    std::string text = "used/capacity KiB:";
+    for (const auto& server : scenario_.servers()) {
+      const SpaceStatus space = server->GetStatus().space;
+      text += fmt::format(" {}/{}", space.used_bytes / kKiB, space.capacity_bytes / kKiB);
+    }
+    return text;
+  }
+
+  void ReadFiles() {
+    if (testing::Test::HasFailure()) return;
+    const std::uint64_t size = call_count_ * kCallSize;
+    for (TrackedFile* file : files_) EXPECT_EQ(scenario_.Read(*file, {0, size}).size(), size);
+  }
+
+  void InjectFault() {
+    for (const ServerId id : ListFaultyServers()) {
+      ServerNode& server = GetServer(id);
+      switch (plan_.fault) {
+        case Fault::kLostDisk:
+        case Fault::kLostHost:
+          server.CutPower();
+          break;
+        case Fault::kEmptiedDisk:
+          server.ReplaceDrive({});
+          server.Start();
+          break;
+        case Fault::kSlowDisk:
+          server.drive().options().bytes_per_second = kDiskRate / 5;
+          break;
+        case Fault::kReturningDisk:
+        case Fault::kReturningHost:
+          server.Start();
+          break;
+        case Fault::kAddedHost:
+          AddHost();
+          break;
+      }
+    }
+    if (plan_.fault >= Fault::kReturningDisk) WaitUntilProtected();
+  }
+
+  void AddHost() {
+    for (std::uint32_t count = 0; count < plan_.disk_count; ++count) {
+      scenario_.AddServer();
+      ServerNode& server = *scenario_.servers().back();
+      server.Kill();
+      server.options().failure_domain = "added";
+      server.Start();
+    }
+  }
+
+  void WaitUntilProtected() {
+    if (testing::Test::HasFailure()) return;
+    if (plan_.fault > Fault::kLostHost) {
+      EXPECT_TRUE(scenario_.RunUntilHealthy());
+      return;
+    }
+    for (const ServerId id : ListFaultyServers()) {
+      const auto is_rebuilt = [&] { return scenario_.GetView().FindServer(id)->shard.is_rebuilt; };
+      EXPECT_TRUE(scenario_.RunUntil(is_rebuilt, 5min, "expected a rebuild"));
+    }
+  }
+
+  const Plan plan_;
+  Scenario scenario_;
+  std::size_t call_count_ = 0;  // Of each rank.
+  std::vector<TrackedFile*> files_;
+};
+
+// STRIPEFLOW_SPACE_SEEDS=N adds N random plans.
+std::vector<Plan> ListPlans() {
+  std::vector<Plan> plans;
+  for (std::size_t index = 0; index < kFaultNames.size(); ++index) {
+    const auto fault = static_cast<Fault>(index);
+    plans.push_back({.host_count = 8, .disk_count = 2, .fault = fault, .fault_fraction = 0.2});
+    plans.push_back({.host_count = 4, .disk_count = 4, .fault = fault, .fault_fraction = 0.7});
+  }
+  const char* seed_count = std::getenv("STRIPEFLOW_SPACE_SEEDS");
+  const std::uint64_t end_seed = 2 + (seed_count != nullptr ? std::stoull(seed_count) : 0);
+  for (std::uint64_t seed = 2; seed < end_seed; ++seed) {
+    std::mt19937_64 random(seed);
+    Plan& plan = plans.emplace_back(Plan{.seed = seed});
+    plan.host_count = 3 + random() % 8;
+    plan.disk_count = 1 + random() % std::min(8U, 32 / plan.host_count);
+    plan.fault = static_cast<Fault>(random() % kFaultNames.size());
+    plan.fill_fraction = (80 + 5 * (random() % 4)) / 100.0;
+    plan.fault_fraction = (random() % 11) / 10.0;
+    plan.parity_count = plan.host_count >= 6 && random() % 4 == 0 ? 2 : 1;
+  }
+  return plans;
+}
+
+class CheckpointSpaceTest : public testing::TestWithParam<Plan> {};
+INSTANTIATE_TEST_SUITE_P(, CheckpointSpaceTest, testing::ValuesIn(ListPlans()),
+                         [](const auto& test) { return DescribePlan(test.param); });
+
+TEST_P(CheckpointSpaceTest, CheckpointsFit) { Rotation(GetParam()).Run(); }
+
+}  // namespace
+}  // namespace stripeflow::simulation
