@@ -16,6 +16,7 @@ Inflating only for `O_DIRECT` would have left `copy_file_range` wrong. A second 
 - `SEEK_END`, and `sendfile` of the last page, must first end the inflation. The table is for an `open`, one call and a `close` of a file of 5,000 bytes, in two alternating runs at a load average of about 100.
 - `statx` with `AT_STATX_DONT_SYNC` now shows the [inflated size](inflation-is-visible.md) of every open file. So does a loop device, on kernels that take its size from the inode.
 - An append gets `ESTALE` once if it starts while the size is unknown, and is the first of the open file that the mount cannot restart.
+  If it is the first under a `ulimit -f` that was set after the `open`, it gets `SIGXFSZ`.
 - The first extension within 3 s of a watcher's exit waits 1 s.
 
 | Call | Least time before, ms | After | The mount's CPU time before, ms | After |
@@ -25,7 +26,8 @@ Inflating only for `O_DIRECT` would have left `copy_file_range` wrong. A second 
 | `sendfile` | 1.0, 1.0 | 3.3, 3.4 | 1.3, 1.2 | 3.6, 3.5 |
 
 **Open.** A paused mount still has the old size while the inode cannot be inflated: the host has the file open for appending, has its last page cached, has a lone writer under `ulimit -f`, or is within a millisecond of `SEEK_END`.
-After `SEEK_END`, a read-only mount stays in that state until the last close. Appends and cached pages need the real size, and the kernel has only one.
+On a read-only mount, `SEEK_END` by a thread outside the PID namespace ends the inflation until the last close.
+Appends and cached pages need the real size, and the kernel has only one.
 A mount that is cut off has the old size beside an appender under `ulimit -f`, which would get `SIGXFSZ`, or one that it cannot restart. My first version inflated there too,
 and a model-run test showed that a pause of 1.5 s then failed 4 of 4 plain appends under `strace`. A mount [without a clone](mount-waits-for-its-root-directory.md) does not inflate for readers.
 `LostWatchTest.ReadsBesideAnAppenderOnAPausedMountWaitForAnExtension` expects the failure.

@@ -1,6 +1,7 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -99,6 +100,16 @@ TEST_F(LostWatchTest, TheInflationOfAReaderReturnsAfterASeekAndAfterAnAppend) {
   EXPECT_TRUE(WaitUntil([&] { return IsInflated(file); }, 20s));
 }
 
+TEST_F(LostWatchTest, TheInflationReturnsAfterEachSeekOnAReadOnlyMount) {
+  WriteWholeFile(GetPath("file"), "text");
+  const TestMount mount(cluster(), {"--read-only"});
+  const FileDescriptor file = OpenFile(mount.GetPath("file"), O_RDONLY);
+  for (int round = 0; round < 3; ++round) {
+    for (int index = 0; index < 50; ++index) ASSERT_EQ(::lseek(file.get(), 0, SEEK_END), 4);
+    ASSERT_TRUE(WaitUntil([&] { return IsInflated(file); }, 20s, 5ms));
+  }
+}
+
 TEST_F(LostWatchTest, ReadsBesideAnAppenderWaitWhileTheSizeIsUnknown) {
   if (::geteuid() != 0) GTEST_SKIP() << "restarting an append needs ptrace access";
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
@@ -116,6 +127,24 @@ TEST_F(LostWatchTest, ReadsBesideAnAppenderWaitWhileTheSizeIsUnknown) {
   EXPECT_TRUE(WaitUntil([&] { return !IsInflated(file); }, 20s));
   ASSERT_EQ(::write(appender.get(), "+", 1), 1);
   EXPECT_EQ(::lseek(appender.get(), 0, SEEK_CUR), 8193);
+}
+
+TEST_F(LostWatchTest, AnAppenderThatInheritsItsDescriptorUnderAFileSizeLimitPreventsTheInflation) {
+  const FileDescriptor appender = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  const auto append = [&] {
+    const rlimit limit{kMiB, kMiB};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    const int error = GetErrno(::write(appender.get(), "+", 1));
+    return error != 0 ? error : ::raise(SIGSTOP);
+  };
+  const ChildProcess child(append);
+  ASSERT_TRUE(WaitUntil([&] { return GetAttributes(file).st_size == 1; }));
+  const ProcessName server = FindHome("file", 1);
+  cluster().Pause(server);
+  // An append would get SIGXFSZ.
+  EXPECT_FALSE(WaitUntil([&] { return IsInflated(file); }, 1500ms));
+  cluster().Resume(server);
 }
 
 class UntracedLostWatchTest : public LostWatchTest {

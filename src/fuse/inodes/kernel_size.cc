@@ -103,6 +103,7 @@ void KernelSize::RecordLastClose() {
   RecordAppendEnd();
   is_open_ = false;
   hidden_mount_.reset();
+  seeking_thread_id_ = 0;
   is_inflation_forbidden_ = false;
   has_read_last_page_ = false;
   has_lost_watch_ = false;
@@ -208,8 +209,9 @@ Task<Status> KernelSize::PrepareSeek(pid_t thread_id) {
     is_inflation_postponed_ = !can_restart;
   }
   ++deflation_count_;
-  const ScopeExit end_seek([this] {
+  const ScopeExit end_seek([this, thread_id] {
     --deflation_count_;
+    seeking_thread_id_ = thread_id;
     lock_holder_ = std::max(lock_holder_, LockHolder::kReadsSize);
     StartBarrierIfNeeded();
   });
@@ -377,6 +379,8 @@ Task<> KernelSize::InflateUnknownInode() {
 }
 
 void KernelSize::RecordAppender(pid_t thread_id, bool is_synchronous) {
+  // It may have set the limit after the open.
+  has_limited_writer_ |= IsLimitedWriter(thread_id, O_WRONLY);
   has_unrestartable_appender_ |= !is_synchronous || thread_id == 0;
   if (has_unrestartable_appender_ || std::exchange(appender_thread_id_, thread_id) == thread_id)
     return;
@@ -394,6 +398,7 @@ Task<> KernelSize::Deflate() {
 
 void KernelSize::StartBarrierIfNeeded() {
   if (has_active_write()) return;
+  if (has_barrier_failed_ && seeking_thread_id_ != 0) updates_.Spawn(InflateAfterSeek());
   if ((ShouldInflate() && !is_inflated()) || (writer_count_ != 0 && !recent_sizes_.empty()))
     StartBarrier();
 }
@@ -404,6 +409,7 @@ void KernelSize::StartBarrier() {
   updates_.Spawn(RunOnExecutor(access_.loop, access_.executor, run_barrier), [this](bool has_run) {
     is_barrier_running_ = is_barrier_answered_ = false;
     has_barrier_failed_ = !has_run;
+    if (!has_run) StartBarrierIfNeeded();
     state_changed_.NotifyAll();
   });
 }
@@ -513,6 +519,28 @@ Task<bool> KernelSize::TryLowerSize() {
     inflated_size_ = 0;
     is_exact_ = becomes_exact;
   });
+}
+
+Task<> KernelSize::InflateAfterSeek() {
+  // The reply to the seek must be sent first.
+  co_await YieldToLoop(access_.loop);
+  const auto should_inflate = [this] {
+    return writer_count_ == 0 && ShouldInflate() && !is_inflated() && truncation_count_ == 0 &&
+           lock_holder_ <= LockHolder::kReadsSize;
+  };
+  if (update_ != Update::kNone || seeking_thread_id_ == 0 || !should_inflate()) co_return;
+  const auto wait_for_thread = [thread_id = seeking_thread_id_] {
+    WaitUntilReplyIsProcessed(thread_id);
+    return true;
+  };
+  // A later seek waits for this update.
+  Task<bool> update = RunUpdate(Update::kRaise, std::nullopt, wait_for_thread, [=, this](bool) {
+    if (!should_inflate()) return;
+    seeking_thread_id_ = 0;
+    lock_holder_ = LockHolder::kNone;
+    StoreInflatedSize();
+  });
+  co_await update;
 }
 
 Task<bool> KernelSize::RunUpdate(Update kind, std::optional<std::uint64_t> expected_size,

@@ -191,6 +191,8 @@ class KernelSize {
   bool StoreInflatedSize();
   Task<> StoreSize(std::uint64_t size);
   Task<bool> TryLowerSize();
+  // For a read-only mount, on which barriers fail.
+  Task<> InflateAfterSeek();
   // Runs `update` on the executor, even if the returned task is cancelled. The task ends as soon as
   // the inode has `expected_size`, since `update` may then wait for a locked page.
   Task<bool> RunUpdate(Update kind, std::optional<std::uint64_t> expected_size,
@@ -214,6 +216,7 @@ class KernelSize {
   bool has_unrecorded_sizes_ = false;
   pid_t storing_thread_id_ = 0;  // A thread that may not have stored the size in its reply yet.
   pid_t reading_thread_id_ = 0;  // One that has the last page, and may not have read the size yet.
+  pid_t seeking_thread_id_ = 0;  // The same for the latest SEEK_END.
   LockHolder lock_holder_ = LockHolder::kNone;
   std::size_t truncation_count_ = 0;  // The updates that may still truncate pages.
   std::size_t deflation_count_ = 0;   // The calls in progress that must not see an inflation.
