@@ -12,7 +12,7 @@
 
 **Other option,** not built: to recognize the `O_PATH` open at its lookup. That misses an older descriptor, after any call that looks the name up without a `getattr`, such as a failed `readlink`.
 
-**Cost.** One read of `/proc/PID/syscall` and of the path for each `stat` and `open` of a closed file. It runs on another thread; no measurement on an idle machine exists yet.
+**Cost.** One read of `/proc/PID/syscall` and of the path for each `stat` and `open` of a closed file. On a machine with a load average of 90, three alternating runs of 6,000 `stat` calls took 0.99 to 1.22 ms for each instead of 0.73 to 0.84 ms in release 0.5.0, and 0.47 to 0.59 ms of the mount's CPU time instead of 0.33 to 0.40 ms. The read runs on another thread, before the size query; to overlap the two is untried.
 Without ptrace access, through a symbolic link or by a further hard link, such a call makes a second lookup, and a listing gets no size leases.
 
 **What remains.** Without ptrace access, a hold or snapshot that no request of its thread ends still lasts for 5 s.
