@@ -40,7 +40,7 @@ class STRIPEFLOW_EXPORT Operation {
   // Returns IsDone. It returns early if a signal handler ran on the calling thread.
   bool WaitFor(std::chrono::nanoseconds timeout) const;
   // Ends the call with ECANCELED unless it finishes first. Async-signal-unsafe; does not wait. A
-  // cancelled write is a failed write.
+  // cancelled write is a failed write, which ends once mappings show the data that it has sent.
   void Cancel() const;
 
  private:

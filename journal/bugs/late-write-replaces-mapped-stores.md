@@ -18,7 +18,9 @@ Release 0.4.0 only revoked unused credits at a new `WatchPages`, which missed a 
 A write that fails after the page was read can still take effect between a store and its `msync`. The first [in-place update](../pages-updated-in-place.md) then replaced the store.
 It now reads each changed run from the kernel directly before its notification, and leaves out the bytes that differ from the copy. Their write-back gives them a later version.
 
-**Remaining:** A store of a byte's old value in that interval, which [the kernel does not report](../fences-for-mapped-stores.md), and a store between that read and the notification, which are consecutive system calls.
+A write whose client lives now [waits for that update](cancelled-write-replaces-mapped-stores.md) before it fails.
+
+**Remaining, if the client is killed or cut off:** A store of a byte's old value in that interval, which [the kernel does not report](../fences-for-mapped-stores.md), and a store between that read and the notification, which are consecutive system calls.
 
 | Option for the second case | Why it was not built |
 |---|---|

@@ -20,8 +20,10 @@ Without ptrace access, a read in progress fails with `EIO`. One that arrives lat
 | Have the kernel repeat a `read` | `fuse_dev_do_write` refuses the restart codes, and a request names no address. |
 | Fail each read that overlaps a drop | Most of them fill ordinary memory, as those of SQLite do. |
 | Delay drops while reads run | The pin precedes the request, and a silent server would keep old pages visible. |
+| Find the pinned pages, and keep only those | No interface reports a pin, and none unmaps the pages of other processes without dropping them. A kept page would also show old bytes. |
 | Keep a reference to each dropped page, and write back its later changes | Nothing tells the mount when the last pin has ended. |
 
 **Cost.** The first read of each thread after a drop opens two files in `/proc`. Not measured. No signal ends the store.
 
 **Test.** `PausedServerMappingTest.AReadIntoAMappingSurvivesTheLossOfItsPages`. `ReadIntoMappingTest` covers each interface. `UntracedMappingTest.AReadFailsAfterTheLossOfItsPages` covers the error.
+`UnprotectedMappingTest.AForeignReadSurvivesTheLossOfItsPage` is an expected failure for the limit.

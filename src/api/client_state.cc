@@ -111,11 +111,11 @@ TimePoint ClientState::GetDeadline(const CallOptions& options) const {
   return thread_->loop().Now() + (options.timeout ? ClampTimeout(*options.timeout) : timeout_);
 }
 
-Operation ClientState::Start(IoThread::Job job, CompletionHandler on_done) {
+Operation ClientState::Start(IoThread::Job job, CompletionHandler on_done, FileId written_file) {
   if (Status status = CheckProcess(); !status.ok()) {
     return MakeFailedOperation(std::move(status), std::move(on_done));
   }
-  return thread_->Start(std::move(job), std::move(on_done));
+  return thread_->Start(std::move(job), std::move(on_done), written_file);
 }
 
 }  // namespace stripeflow::internal

@@ -25,7 +25,7 @@ class ClientState {
   Status CheckProcess() const;
   TimePoint GetDeadline(const CallOptions& options = {}) const;
 
-  Operation Start(IoThread::Job job, CompletionHandler on_done = nullptr);
+  Operation Start(IoThread::Job job, CompletionHandler on_done = nullptr, FileId written_file = 0);
 
   // Runs `make_task(IoThread&)`, which returns Task<T>, and waits for it. `T` is Status or a
   // Result.

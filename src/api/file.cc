@@ -55,7 +55,7 @@ Operation StartModification(const OpenFileState& state, const CallOptions& optio
         return RunTransfer(thread, byte_count,
                            follower->RunModification(thread, file, deadline, span, call));
       },
-      std::move(on_done));
+      std::move(on_done), state.id);
 }
 
 // Checks first, so that no call is left running on the caller's buffers.

@@ -6,12 +6,15 @@
 #include <system_error>
 
 #include "base/scope_exit.h"
+#include "client/write/failed_write.h"
 #include "net/tcp_network.h"
 
 namespace stripeflow::internal {
 namespace {
 
 thread_local bool is_io_thread = false;
+
+Status MakeCancellationError() { return {ECANCELED, "the call was cancelled"}; }
 
 }  // namespace
 
@@ -66,12 +69,12 @@ Status IoThread::CheckCanBlock() {
   return {};
 }
 
-Operation IoThread::Start(Job job, CompletionHandler on_done) {
+Operation IoThread::Start(Job job, CompletionHandler on_done, FileId written_file) {
   const std::uint64_t job_id = ++last_job_id_;
   auto operation = std::make_shared<OperationState>(std::move(on_done));
-  operation->SetCanceller([this, job_id] { loop_->Post([this, job_id] { EndJob(job_id); }); });
-  loop_->Post([this, job_id, operation, job = std::move(job)]() mutable {
-    RunningJob& running = jobs_[job_id] = {std::move(operation), std::move(job)};
+  operation->SetCanceller([this, job_id] { loop_->Post([this, job_id] { CancelJob(job_id); }); });
+  loop_->Post([this, job_id, operation, written_file, job = std::move(job)]() mutable {
+    RunningJob& running = jobs_[job_id] = {std::move(operation), std::move(job), written_file};
     running.task.emplace(RunJob(job_id, running)).Start();
   });
   return Operation(std::move(operation));
@@ -79,17 +82,33 @@ Operation IoThread::Start(Job job, CompletionHandler on_done) {
 
 Task<> IoThread::RunJob(std::uint64_t job_id, RunningJob& running) {
   Result<std::uint64_t> result = co_await running.job(*this);
+  co_await CompleteJob(job_id, running, std::move(result));
+}
+
+Task<> IoThread::CompleteJob(std::uint64_t job_id, RunningJob& running,
+                             Result<std::uint64_t> result) {
+  running.is_completing = true;
+  if (!result.ok() && running.written_file != 0)
+    co_await client::WaitForFailedWrite(*loop_, engine_, running.written_file);
   std::exchange(running.operation, nullptr)->Complete(std::move(result));
   loop_->Defer([this, job_id] { EndJob(job_id); });
+}
+
+void IoThread::CancelJob(std::uint64_t job_id) {
+  const auto entry = jobs_.find(job_id);
+  if (entry == jobs_.end() || entry->second.is_completing) return;
+  RunningJob& running = entry->second;
+  // The task releases the caller's buffers before the caller learns of the cancellation.
+  running.task.reset();
+  running.task.emplace(CompleteJob(job_id, running, MakeCancellationError())).Start();
 }
 
 void IoThread::EndJob(std::uint64_t job_id) {
   auto node = jobs_.extract(job_id);
   if (!node) return;
   RunningJob& running = node.mapped();
-  // The task releases the caller's buffers before the caller learns of the cancellation.
   running.task.reset();
-  if (running.operation) running.operation->Complete(Status(ECANCELED, "the call was cancelled"));
+  if (running.operation) running.operation->Complete(MakeCancellationError());
 }
 
 }  // namespace stripeflow::internal

@@ -36,8 +36,9 @@ class IoThread {
   static bool IsCurrent();
   static Status CheckCanBlock();
 
-  // Thread-safe. Jobs start in the order of the calls.
-  Operation Start(Job job, CompletionHandler on_done = nullptr);
+  // Thread-safe. Jobs start in the order of the calls. A job that writes to `written_file` fails
+  // only after client::WaitForFailedWrite.
+  Operation Start(Job job, CompletionHandler on_done = nullptr, FileId written_file = 0);
   EpollLoop& loop() { return *loop_; }
 
   // Only for jobs.
@@ -49,12 +50,16 @@ class IoThread {
   struct RunningJob {
     std::shared_ptr<OperationState> operation;  // Null once it is complete.
     Job job;
+    FileId written_file = 0;
+    bool is_completing = false;
     std::optional<Task<>> task;
   };
 
   IoThread(std::unique_ptr<EpollLoop> loop, const IoThreadOptions& options);
   Status StartThread();
   Task<> RunJob(std::uint64_t job_id, RunningJob& running);
+  Task<> CompleteJob(std::uint64_t job_id, RunningJob& running, Result<std::uint64_t> result);
+  void CancelJob(std::uint64_t job_id);
   void EndJob(std::uint64_t job_id);
 
   std::unique_ptr<EpollLoop> loop_;

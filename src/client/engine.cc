@@ -89,8 +89,8 @@ Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> ex
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline, progress_time);
   const Extent span = client::GetWriteSpan(extents);
-  Task<Status> write = ReportFailure(call.file(), span, RunWrite(call, std::move(extents), access));
-  co_return co_await call.Run(RunAndWaitForWatchers(call, std::move(write)));
+  Task<Status> write = RunAndWaitForWatchers(call, RunWrite(call, std::move(extents), access));
+  co_return co_await call.Run(ReportFailure(call.file(), span, std::move(write)));
 }
 
 Task<Status> ClientEngine::ReportFailure(FileId file, Extent extent, Task<Status> write) {
@@ -108,10 +108,10 @@ Task<Status> ClientEngine::WriteBack(EngineFilePtr file, std::vector<WriteExtent
                                      TimePoint* progress_time) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline, progress_time);
+  if (versions == nullptr) co_return co_await call.Run(RunPageWrite(call, std::move(extents)));
   const Extent span = client::GetWriteSpan(extents);
-  Task<Status> write = RunWrite(call, std::move(extents), BufferAccess::kExclusive, versions);
-  if (versions == nullptr) co_return co_await call.Run(std::move(write));
-  write = ReportFailure(call.file(), span, std::move(write));
+  Task<Status> write =
+      ReportFailure(call.file(), span, RunBufferedWrite(call, std::move(extents), *versions));
   co_return co_await call.Run(
       call.RunWithinVersionLifetime(std::move(write), versions->start_time));
 }

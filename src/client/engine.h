@@ -43,8 +43,8 @@ enum class BufferAccess : std::uint8_t {
 // Is told that another client has changed the size of a watched file, or with `pages`, those bytes
 // (see SizeNotice). That client's call returns after this task has ended, or a second after its
 // start or its latest call of `extend_timeout`.
-using SizeChangeHandler =
-    Function<Task<>(FileId, ServerId, std::optional<Extent> pages, Callback extend_timeout)>;
+using SizeChangeHandler = Function<Task<>(FileId, ServerId, std::optional<Extent> pages,
+                                          bool is_late_write, Callback extend_timeout)>;
 
 // One server's answer about one file.
 struct FileChange {
@@ -145,7 +145,8 @@ class ClientEngine {
                      BufferAccess access = BufferAccess::kShared,
                      TimePoint* progress_time = nullptr);
   // Write, for data from a cache, to which it has exclusive access. It leaves out WaitForWatchers.
-  // `versions` is null, or covers `extents` and outlives the task.
+  // `versions` covers `extents` and outlives the task. It is null for mapped pages, whose bytes
+  // past the file's size are left out.
   Task<Status> WriteBack(EngineFilePtr file, std::vector<WriteExtent> extents,
                          const WriteVersions* versions, TimePoint deadline,
                          TimePoint* progress_time = nullptr);
@@ -156,7 +157,8 @@ class ClientEngine {
   // ended.
   Task<Status> ReleaseWriteVersion(EngineFilePtr file, ServerId home, Version version,
                                    TimePoint deadline);
-  // Waits until the kernels of other mounts reflect this engine's durable changes of `file`.
+  // Waits until the kernels of other mounts reflect this engine's changes of `file`, also those
+  // of its failed writes.
   Task<> WaitForWatchers(FileId file);
   // GetSize, for TryAppend. It waits for all clients' earlier buffered writes past the end.
   Task<Result<AppendPosition>> GetEndPosition(EngineFilePtr file, TimePoint deadline);

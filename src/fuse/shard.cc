@@ -10,6 +10,7 @@
 #include "fuse/operations/claim_operations.h"
 #include "fuse/operations/job_operations.h"
 #include "fuse/operations/orphan_operations.h"
+#include "fuse/operations/page_operations.h"
 #include "mount_protocol/system_call.h"
 #include "net/tcp_network.h"
 
@@ -88,6 +89,7 @@ Task<> Shard::RunRequest(Request request, BoundOperation operation) {
   // The operation's task is destroyed before the reply, so that it cannot act after it.
   const Status status = co_await WaitUnlessInterrupted(request, operation(request));
   if (!request.is_pending()) co_return;
+  if (!status.ok()) co_await ShowFailedWrite(*this, request, status);
   if (IsJobFailure(request, status)) {
     Shard& owner = mount_.GetShard(request.io_call()->file);
     co_return owner.Submit(std::move(request), ReportJobFailure, status);

@@ -52,6 +52,9 @@ struct WatchPages {
 // handled the change.
 struct SizeNotice {
   static constexpr MessageType kType = 41;
+  // Set in `id` if the server has found the bytes by itself, so their write may have failed long
+  // ago. A client may ignore it.
+  static constexpr std::uint64_t kLateWriteBit = std::uint64_t{1} << 63;
   FileId file = 0;
   std::uint64_t id = 0;
   // A write's range in the server's local offsets, or with a size of 0, all bytes from a file

@@ -28,6 +28,9 @@ class RedundancyHost {
   // Records that the bytes of `file` change now without a client's request, and revokes its read
   // leases. Returns when they have expired.
   virtual TimePoint AnnounceChange(FileId file) = 0;
+  // Tells the mounts that have pages of `file` of such a change to the local offsets of `range`.
+  // Call it once reads return the new bytes.
+  virtual void SendPageNotices(FileId file, Extent range) = 0;
   // The delegates of this home's fragments in `file` whose writes may have stored no group yet.
   // Nullopt if they are unknown.
   virtual std::optional<std::set<ServerId>> ListUnconfirmedDelegates(FileId file) const = 0;

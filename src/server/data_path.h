@@ -54,6 +54,9 @@ class DataPath final : private RedundancyHost {
     changes_.RecordChange(file);
     return changes_.RevokeLeases(file);
   }
+  void SendPageNotices(FileId file, Extent range) override {
+    size_watches_.SendPageNotices(file, range, /*writer_session_id=*/0, /*is_late_write=*/true);
+  }
   std::optional<std::set<ServerId>> ListUnconfirmedDelegates(FileId file) const override {
     return redundancy_.ListUnconfirmedDelegates(file);
   }

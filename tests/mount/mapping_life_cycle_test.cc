@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/uio.h>
 
 #include <future>
 #include <random>
@@ -49,6 +50,136 @@ TEST_F(MappedFileTest, NoWriteBackUndoesAnotherMountsConcurrentTruncate) {
     ASSERT_EQ(truncate.get(), 0);
     ASSERT_EQ(GetAttributes(other_).st_size, 0) << "round=" << round;
   }
+}
+
+// With alternating bytes, the mount needs thousands of system calls to apply the write.
+class FailedWriteMappingTest : public MappedFileTest {
+ protected:
+  static constexpr std::size_t kSize = 16 * kPageSize;
+
+  // `fail_write` starts a write of `text`, and ends it once `wait_for_data` has returned.
+  bool DoLaterStoresWin(
+      const std::function<void(std::string_view text, const Callback& wait_for_data)>& fail_write) {
+    const std::string old_text(kSize, 'o');
+    std::string text = old_text;
+    for (std::size_t index = 0; index < kSize; index += 2) text[index] = 'n';
+    WriteAt(file_, 0, old_text);
+    SharedMapping mapping(file_, kSize, kReadWrite);
+    EXPECT_TRUE(mapping.GetText() == old_text);
+    fail_write(text, [&] {
+      const auto deadline = std::chrono::steady_clock::now() + 1min;
+      while (*static_cast<volatile char*>(mapping.data()) != 'n') {
+        ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+        std::this_thread::sleep_for(100us);
+      }
+    });
+    mapping.Store(0, old_text);
+    EXPECT_EQ(mapping.Synchronize(), 0);
+    return ReadAt(other_, 0, kMiB) == old_text && mapping.GetText() == old_text;
+  }
+};
+
+TEST_F(FailedWriteMappingTest, ACancelledWriteReplacesNoLaterStore) {
+  EXPECT_TRUE(DoLaterStoresWin([&](std::string_view text, const Callback& wait_for_data) {
+    const File file = GetValue(cluster().Connect().Open("/file", {.can_write = true}));
+    const Operation write = file.WriteAsync({{0, AsBytes(text)}});
+    wait_for_data();
+    write.Cancel();
+    std::ignore = write.Wait();
+  }));
+}
+
+TEST_F(FailedWriteMappingTest, TheWriteOfAKilledProcessReplacesNoLaterStore) {
+  for (const FileDescriptor* file : {&other_, &file_}) {
+    EXPECT_TRUE(DoLaterStoresWin([&](std::string_view text, const Callback& wait_for_data) {
+      const ChildProcess writer([&] { return TryWriteAt(*file, 0, text); });
+      wait_for_data();
+    }));
+  }
+}
+
+// An expected failure: no process is left that could wait for the mapping.
+TEST_F(FailedWriteMappingTest, TheWriteOfAKilledMountReplacesNoLaterStore) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can always abort a FUSE connection";
+  TestMount mount(cluster(), {});
+  const bool have_won = DoLaterStoresWin([&](std::string_view text, const Callback& wait_for_data) {
+    ChildProcess writer([&] { return TryWriteAt(OpenFile(mount.GetPath("file")), 0, text); });
+    wait_for_data();
+    ::kill(mount.pid(), SIGKILL);
+    writer.Wait();
+  });
+  mount.Kill();
+  ExpectKnownFailure(have_won ? 1 : 0, /*failure=*/0, /*success=*/1);
+}
+
+class UnprotectedMappingTest : public MappedFileTest {
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "1", "--redundancy", "none", "--capacity", "64MiB"};
+  }
+};
+
+TEST_F(UnprotectedMappingTest, AnUnlockOrDowngradeReportsAFailedWriteBack) {
+  const std::string text = GenerateText(kMiB, 1);
+  ASSERT_EQ(::ftruncate(file_.get(), kMiB), 0);
+  SharedMapping mapping(file_, kMiB, kReadWrite);
+  const FileDescriptor filler = OpenFile(GetSecondPath("filler"));
+  for (const std::size_t size : {kMiB, 64 * kKiB}) {
+    off_t offset = GetAttributes(filler).st_size;
+    while (TryWriteAt(filler, offset, text.substr(0, size)) == 0)
+      offset += static_cast<off_t>(size);
+  }
+  ASSERT_EQ(SetRangeLock(file_, F_WRLCK, 0, 1), 0);
+  mapping.Store(0, text);
+  const int error = SetRangeLock(file_, F_RDLCK, 0, 1);
+  // The server may have freed the space of the failed writes meanwhile.
+  ASSERT_EQ(error, ReadAt(other_, 0, kMiB) == text && error == 0 ? 0 : ENOSPC);
+  EXPECT_EQ(SetRangeLock(file_, F_UNLCK, 0, 1), error);
+  EXPECT_EQ(SetRangeLock(other_, F_WRLCK, 0, 1), 0);
+  EXPECT_EQ(GetErrno(::fsync(file_.get())), error);
+}
+
+// An expected failure: the mount drops the page while the server is silent. Like a direct read of
+// another file system, process_vm_writev pins its destination before it waits for its source.
+TEST_F(UnprotectedMappingTest, AForeignReadSurvivesTheLossOfItsPage) {
+  WriteWholeFile(GetSecondPath("source"), "x");
+  WriteAt(file_, 0, "-");
+  SharedMapping source(OpenFile(GetSecondPath("source"), O_RDONLY), 1, PROT_READ);
+  SharedMapping mapping(file_, 1, kReadWrite);
+  ASSERT_EQ(mapping.GetText(), "-");
+  cluster().Pause(Server(0));
+  auto read = std::async(std::launch::async, [&] {
+    const iovec source_range{source.data(), 1};
+    const iovec target_range{mapping.data(), 1};
+    return ::process_vm_writev(::getpid(), &source_range, 1, &target_range, 1, 0);
+  });
+  read.wait_for(1500ms);
+  cluster().Resume(Server(0));
+  const ssize_t size = read.get();
+  if (size < 0) GTEST_SKIP() << "it needs process_vm_writev";
+  ExpectKnownFailure(mapping.GetText()[0], /*failure=*/'-', /*success=*/'x');
+}
+
+// After a restart, msync writes its pages whole, which gives way to buffered writes.
+TEST_F(MappedFileTest, MsyncAfterARestartEndsBetweenAnotherMountsBufferedWrites) {
+  WriteAt(file_, 0, std::string(2 * kPageSize, '-'));
+  const ProcessName home = FindHome("file", 0);
+  cluster().Stop(home);
+  cluster().Start(home);
+  const TestMount mount(cluster(), {"--write-behind"});
+  const FileDescriptor buffered = OpenFile(mount.GetPath("file"));
+  const auto write_and_synchronize = [&] {
+    WriteAt(buffered, kPageSize, "w");
+    EXPECT_EQ(::fsync(buffered.get()), 0);
+  };
+  write_and_synchronize();
+  SharedMapping mapping(file_, 1, kReadWrite);
+  mapping.Store(0, "s");
+  auto result = std::async(std::launch::async, [&] { return mapping.Synchronize(); });
+  int write_count = 0;
+  for (; write_count < 30 && result.wait_for(1s) != std::future_status::ready; ++write_count)
+    write_and_synchronize();
+  EXPECT_LT(write_count, 30);
+  EXPECT_EQ(result.get(), 0);
 }
 
 TEST_F(MappedFileTest, AnUnlockOrDowngradePublishesStores) {

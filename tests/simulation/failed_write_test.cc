@@ -367,8 +367,36 @@ class LateCopyTest : public FailedWriteTest {
     }
     return has_new_bytes;
   }
+  // Reads the first unit again after each notice, as a mount does for a mapping.
+  void MapFirstUnit() {
+    ClientEngine& engine = scenario_->client(kCachingClient).engine();
+    const EngineFilePtr file = *engine.OpenFile(file_->handle);
+    mapped_bytes_ = old_bytes_;
+    engine.SetSizeChangeHandler(
+        [this, file](FileId, ServerId, std::optional<Extent>, bool is_late_write, Callback) {
+          has_late_notice_ |= is_late_write;
+          return ReadPages(file);
+        });
+    scenario_->Start(WatchPages(file), kCachingClient);
+  }
+  Task<> ReadPages(EngineFilePtr file) {
+    std::vector<ReadExtent> extents = {{0, mapped_bytes_}};
+    SF_EXPECT_OK(co_await scenario_->client(kCachingClient)
+                     .engine()
+                     .Read(file, std::move(extents), TimePoint::max()));
+  }
+  Task<Status> WatchPages(EngineFilePtr file) {
+    CheckedClient& client = scenario_->client(kCachingClient);
+    while (true) {
+      SF_CO_RETURN_IF_ERROR(co_await client.engine().WatchPages(
+          file, file_->handle.layout.servers, Duration::zero(), TimePoint::max()));
+      co_await SleepFor(client.loop(), 200ms);
+    }
+  }
 
   std::uint64_t offset_ = 0;
+  ByteVector mapped_bytes_;
+  bool has_late_notice_ = false;
 };
 
 TEST_F(LateCopyTest, CachedBytesExpireBeforeAListingShowsTheCopy) {
@@ -382,6 +410,21 @@ TEST_F(LateCopyTest, CachedBytesExpireBeforeAListingShowsTheCopy) {
       engine.Seek(*engine.OpenFile(file_->handle), {kWholeFile}, scenario_->simulator.Now() + 1s),
       1);
   EXPECT_TRUE(CheckNewBytesAppear(200));
+}
+
+TEST_F(LateCopyTest, AMappingShowsTheCopyAfterAListing) {
+  FailWriteWithDataInFlight();
+  scenario_->fabric().HealAll();
+  scenario_->RunFor(200ms);
+  MapFirstUnit();
+  scenario_->RunFor(200ms);
+  ASSERT_EQ(ReadFirstUnit(), old_bytes_);
+  ClientEngine& engine = scenario_->client(1).engine();
+  SF_EXPECT_OK(scenario_->Wait(scenario_->Start(
+      engine.Seek(*engine.OpenFile(file_->handle), {kWholeFile}, TimePoint::max()), 1)));
+  scenario_->RunFor(5s);
+  EXPECT_TRUE(mapped_bytes_ == ReadNewBytes());
+  EXPECT_TRUE(has_late_notice_);
 }
 
 TEST_F(LateCopyTest, CachedBytesExpireBeforeAReloadShowsTheCopy) {

@@ -1,5 +1,6 @@
 #include "client/size/notice_waiter.h"
 
+#include "protocol/fence_messages.h"
 #include "protocol/size_watch_messages.h"
 
 namespace stripeflow::client {
@@ -26,19 +27,44 @@ Task<> WaitAtServer(ServerPool& servers, FileId file, ServerId server) {
   }
 }
 
+// Returns whether the data that has been sent to `home` is visible, or never will be.
+Task<bool> FenceHome(ServerPool& servers, FileId file, ServerId home) {
+  EventLoop& loop = servers.loop();
+  const FenceChangesRequest request{file};
+  const TimePoint deadline = loop.Now() + kNoticeTimeout;
+  co_await YieldToLoop(loop);
+  for (int failure_count = 0; loop.Now() < deadline;) {
+    const Result<FenceChangesReply> reply =
+        co_await servers.GetLink(home).channel().Call(request, deadline);
+    if (reply.ok()) co_return true;
+    const TimePoint retry_time = loop.Now() + ComputeBackoff(loop, failure_count++);
+    co_await SleepUntil(loop, std::min(deadline, retry_time));
+  }
+  co_return false;
+}
+
 }  // namespace
 
 void NoticeWaiter::RecordPendingNotices(ServerPool& servers, FileId file, ServerId server) {
-  std::shared_ptr<Progress>& progress = polls_[{file, server}];
+  StartPoll(servers, {file, server, /*has_failed=*/false});
+}
+
+void NoticeWaiter::RecordFailedWrite(ServerPool& servers, FileId file, ServerId home) {
+  StartPoll(servers, {file, home, /*has_failed=*/true});
+}
+
+void NoticeWaiter::StartPoll(ServerPool& servers, Key key) {
+  std::shared_ptr<Progress>& progress = polls_[key];
   if (!progress) progress = std::make_shared<Progress>(servers.loop());
-  if (++progress->recorded_count == 1) tasks_.Spawn(PollServer(servers, file, server));
+  if (++progress->recorded_count == 1) tasks_.Spawn(PollServer(servers, key));
 }
 
 Task<> NoticeWaiter::WaitForWatchers(FileId file, const std::set<ServerId>* servers) {
   std::vector<std::pair<std::shared_ptr<Progress>, std::uint64_t>> targets;
-  for (auto poll = polls_.lower_bound({file, 0}); poll != polls_.end() && poll->first.first == file;
-       ++poll) {
-    if (servers != nullptr && !servers->contains(poll->first.second)) continue;
+  for (auto poll = polls_.lower_bound({file, 0, false}); poll != polls_.end(); ++poll) {
+    const auto [polled_file, server, has_failed] = poll->first;
+    if (polled_file != file) break;
+    if (servers != nullptr && (has_failed || !servers->contains(server))) continue;
     targets.emplace_back(poll->second, poll->second->recorded_count);
   }
   for (const auto& [progress, recorded_count] : targets) {
@@ -46,15 +72,18 @@ Task<> NoticeWaiter::WaitForWatchers(FileId file, const std::set<ServerId>* serv
   }
 }
 
-Task<> NoticeWaiter::PollServer(ServerPool& servers, FileId file, ServerId server) {
-  const std::shared_ptr<Progress> progress = polls_.at({file, server});
+Task<> NoticeWaiter::PollServer(ServerPool& servers, Key key) {
+  const auto [file, server, has_failed] = key;
+  const std::shared_ptr<Progress> progress = polls_.at(key);
   while (progress->ended_count < progress->recorded_count) {
     const std::uint64_t recorded_count = progress->recorded_count;
-    co_await WaitAtServer(servers, file, server);
+    bool has_notices = true;
+    if (has_failed) has_notices = co_await FenceHome(servers, file, server);
+    if (has_notices) co_await WaitAtServer(servers, file, server);
     progress->ended_count = recorded_count;
     progress->changed.NotifyAll();
   }
-  polls_.erase({file, server});
+  polls_.erase(key);
 }
 
 }  // namespace stripeflow::client

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <tuple>
 
 #include "base/async.h"
 #include "client/connections/server_pool.h"
@@ -15,8 +16,11 @@ class NoticeWaiter {
  public:
   // Call it for each WriteAck with `has_pending_notices`. `servers` outlives this object.
   void RecordPendingNotices(ServerPool& servers, FileId file, ServerId server);
-  // Waits for the notices of `file` that were recorded before this call: those of `servers`, or all
-  // if it is null.
+  // Call it for a write that has ended without the WriteAck for data that it may have sent to
+  // `home`. That data can still cause notices. It may be called in a destructor.
+  void RecordFailedWrite(ServerPool& servers, FileId file, ServerId home);
+  // Waits for the notices of `file` that were recorded before this call: the acknowledged ones of
+  // `servers`, or all if it is null.
   Task<> WaitForWatchers(FileId file, const std::set<ServerId>* servers = nullptr);
 
  private:
@@ -27,9 +31,12 @@ class NoticeWaiter {
     Condition changed;
   };
 
-  Task<> PollServer(ServerPool& servers, FileId file, ServerId server);
+  using Key = std::tuple<FileId, ServerId, bool /*has_failed*/>;
 
-  std::map<std::pair<FileId, ServerId>, std::shared_ptr<Progress>> polls_;
+  void StartPoll(ServerPool& servers, Key key);
+  Task<> PollServer(ServerPool& servers, Key key);
+
+  std::map<Key, std::shared_ptr<Progress>> polls_;
   TaskScope tasks_;
 };
 

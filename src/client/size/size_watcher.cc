@@ -59,7 +59,8 @@ Task<> SizeWatcher::Stream::HandleNotice(SizeNotice notice) {
   const auto extend_timeout = [&] {
     channel_.Send(id, SizeNotice{.file = notice.file, .id = notice.id, .is_delayed = true});
   };
-  Task<> handling = handler_(notice.file, server_, notice.pages, extend_timeout);
+  const bool is_late_write = (notice.id & SizeNotice::kLateWriteBit) != 0;
+  Task<> handling = handler_(notice.file, server_, notice.pages, is_late_write, extend_timeout);
   co_await handling;
   channel_.Send(id, notice);
 }

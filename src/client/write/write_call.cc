@@ -172,6 +172,9 @@ class WriteCall {
     }
     if (access_ == BufferAccess::kShared) co_await slice.ReserveStaging();
 
+    const ScopeExit record_failure([&] {
+      if (!slice.is_durable) RecordFailure(slice);
+    });
     TaskGroup steps(call_.loop());
     for (PendingShare& share : slice.shares) steps.Spawn(WriteData(slice, share));
     // The requests leave first, so that the checksums and parity overlap their round trip.
@@ -200,6 +203,14 @@ class WriteCall {
     if (call_.has_parity()) ConfirmSlice(slice);
     AddDurableBytes(slice.size);
     co_return Status();
+  }
+
+  // A share sends no data before it has its version (I6).
+  void RecordFailure(const WriteSlice& slice) {
+    for (const PendingShare& share : slice.shares) {
+      if (share.grant)
+        call_.engine().notice_waiter.RecordFailedWrite(call_.servers(), call_.file(), share.home);
+    }
   }
 
   void ConfirmSlice(const WriteSlice& slice) {
@@ -321,16 +332,18 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
   return WriteAfterAppends(call, std::move(extents), access, /*keeps_size=*/false);
 }
 
-Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
-                      const WriteVersions* versions) {
-  if (versions == nullptr)
-    co_return co_await WriteAfterAppends(call, std::move(extents), access, /*keeps_size=*/true);
+Task<Status> RunPageWrite(Call& call, std::vector<WriteExtent> extents) {
+  return WriteAfterAppends(call, std::move(extents), BufferAccess::kExclusive, /*keeps_size=*/true);
+}
+
+Task<Status> RunBufferedWrite(Call& call, std::vector<WriteExtent> extents,
+                              const WriteVersions& versions) {
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
-  WriteCall write(call, extents, access);
-  write.UseVersions(*versions);
+  WriteCall write(call, extents, BufferAccess::kExclusive);
+  write.UseVersions(versions);
   SF_CO_RETURN_IF_ERROR(co_await write.Run());
-  co_return co_await write.CheckNotReplaced(*versions);
+  co_return co_await write.CheckNotReplaced(versions);
 }
 
 Task<Result<GrantMap>> FetchGrants(Call& call, const std::vector<WriteExtent>& extents) {

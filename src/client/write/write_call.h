@@ -12,10 +12,10 @@ namespace stripeflow::client {
 // size mark follows the data of all slices, concurrently with the last parity. Bytes that a
 // concurrent append has announced are then written again, which orders this call after it.
 Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access);
-// With `versions`, it writes buffered data. Without, it writes mapped pages, and leaves out the
-// bytes past the size.
-Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
-                      const WriteVersions* versions);
+// See ClientEngine::WriteBack for these two.
+Task<Status> RunPageWrite(Call& call, std::vector<WriteExtent> extents);
+Task<Status> RunBufferedWrite(Call& call, std::vector<WriteExtent> extents,
+                              const WriteVersions& versions);
 
 // See ClientEngine::FetchWriteVersions.
 Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent);

@@ -5,6 +5,7 @@
 #include "fuse/access/privilege_bits.h"
 #include "fuse/data/write_routing.h"
 #include "fuse/mount.h"
+#include "fuse/operations/page_operations.h"
 #include "fuse/operations/quota_operations.h"
 
 namespace stripeflow::mount {
@@ -72,6 +73,7 @@ Task<Status> ReadIntoBuffer(Shard& shard, Request& request, EngineFilePtr file, 
 
 Task<Status> FinishWrite(Shard& shard, Request& request, Transfer transfer) {
   FileNode& node = *shard.files().GetHandle(transfer.handle_id).node;
+  const auto update_guard = UpdatePagesUnlessReplied(shard, request, node, transfer.extent());
   node.RecordWrite(transfer.extent().end());
   if (MayHavePrivilegeBits(node) && LacksFsetidCapability(request))
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));

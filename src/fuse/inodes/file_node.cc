@@ -28,7 +28,6 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       backing(kernel, id, last_known_size),
       appender(link, id, file, kernel_size),
       fragmented_write_back_mutex(link.loop(), 1),
-      truncate_mutex(link.loop(), 1),
       write_behind(link, budget, layout, file),
       mapped_pages(link, kernel, *this),
       link_(link),

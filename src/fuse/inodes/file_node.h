@@ -173,10 +173,6 @@ class FileNode {
   Appender appender;
   PageCopies page_copies;
   Semaphore fragmented_write_back_mutex;  // Bounds the memory for their extents.
-  // The kernel does not suspend the write-back of a backing inode for a truncate. So while a
-  // truncate holds a copy of the token, the mutex orders the two.
-  const std::shared_ptr<const void> truncate_token = std::make_shared<char>();
-  Semaphore truncate_mutex;
   WriteBehindBuffer write_behind;
   SmallWriteRouter small_writes;
   MappedPages mapped_pages;  // Its tasks use the members above.

@@ -98,14 +98,15 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   }
   if (CancelStaging(call, status)) co_return co_await Write(shard, request, std::move(call));
   SF_CO_RETURN_IF_ERROR(status);
-  handle.node->RecordWrite(call.offset + call.data.size());
+  const Extent extent{call.offset, call.data.size()};
+  const auto update_guard = UpdatePagesUnlessReplied(shard, request, *handle.node, extent);
+  handle.node->RecordWrite(extent.end());
   if (call.MayBeAppend()) handle.node->kernel_size.RecordAppendRequest(call.data.size());
   // This write's own acknowledgements may be the first to report a change of mode.
   if (call.clears_privileges && MayHavePrivilegeBits(*handle.node))
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, *handle.node));
   const auto append_end =
       call.MayBeAppend() ? std::optional(call.GetKernelExtent().end()) : std::nullopt;
-  const Extent extent{call.offset, call.data.size()};
   co_await handle.node->backing.RaiseSize();
   co_await handle.node->kernel_size.PrepareWriteReply(extent, append_end, call.holds_inode_lock);
   if (call.ticket) call.ticket->SetResult({});

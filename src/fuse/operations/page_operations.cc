@@ -1,5 +1,6 @@
 #include "fuse/operations/page_operations.h"
 
+#include "client/write/failed_write.h"
 #include "fuse/mount.h"
 #include "protocol/size_watch_messages.h"
 
@@ -90,6 +91,16 @@ Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
   co_await shard.change_monitor().FinishWriteBack(node);
   request.Reply(fuse_reply_write, call.data.size());
   co_return Status();
+}
+
+Task<> ShowFailedWrite(Shard& shard, const Request& request, const Status& error) {
+  const std::optional<IoCall>& call = request.io_call();
+  // A write that gets ESTALE was refused, and its caller repeats it.
+  if (!call || std::string_view(call->name) != "write" || error.code() == ESTALE) co_return;
+  const TimePoint start_time = shard.loop().Now();
+  co_await client::WaitForFailedWrite(shard.loop(), shard.link().engine(), call->file);
+  if (const std::shared_ptr<FileNode> node = shard.files().Find(call->file))
+    co_await node->mapped_pages.WaitForFailedWrites(start_time);
 }
 
 }  // namespace stripeflow::mount

@@ -67,7 +67,7 @@ void ChangeMonitor::Stop() {
 }
 
 Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
-                                       Callback extend_timeout) {
+                                       bool is_late_write, Callback extend_timeout) {
   const std::shared_ptr<FileNode> node = files_.Find(file);
   if (!node) co_return;
   ++node->watch.notice_count;
@@ -81,7 +81,7 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
   if (!pages) co_return;
   if (pages->size == 0) co_return co_await node->pages.Discard(*pages, std::move(extend_timeout));
   co_await node->mapped_pages.ApplyNotice(ConvertToFileRange(node->layout, server, *pages), server,
-                                          std::move(extend_timeout));
+                                          is_late_write, std::move(extend_timeout));
 }
 
 Task<> ChangeMonitor::FinishWriteBack(FileNode& node) {

@@ -40,7 +40,7 @@ class ChangeMonitor {
   static constexpr Duration kAnswerTimeout = 500ms;
 
   Task<> HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
-                          Callback extend_timeout);
+                          bool is_late_write, Callback extend_timeout);
   Task<> RenewPageWatches(FileNode& node, std::vector<ServerId> servers);
   Task<> PollServer(ServerId server, NodeList nodes);
   void HandleLateServers(const std::shared_ptr<FileNode>& node,

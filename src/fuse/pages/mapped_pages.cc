@@ -4,6 +4,7 @@
 
 #include "base/run_on_executor.h"
 #include "client/extent_list.h"
+#include "client/write/failed_write.h"
 #include "fuse/pages/page_extents.h"
 #include "fuse/pages/page_writer.h"
 #include "protocol/size_watch_messages.h"
@@ -218,10 +219,12 @@ Task<> MappedPages::SecureStores() {
   }
 }
 
-Task<> MappedPages::ApplyNotice(Extent extent, ServerId home, Callback on_delay) {
-  const auto end_change = fence_.BeginChange(extent);
+Task<> MappedPages::ApplyNotice(Extent extent, ServerId home, bool is_late_write,
+                                Callback on_delay) {
+  const auto end_change = fence_.BeginChange(is_late_write ? Extent() : extent);
   if (!KeepsPages()) co_return co_await node_.pages.Discard(extent, std::move(on_delay));
   const Promise<bool> done = StartUpdate(extent, home);
+  if (is_late_write) tasks_.Spawn(FindStoresBeforeUpdate(extent, done));
   const auto forward_delay = [&on_delay] { on_delay(); };
   if (has_front_pages_) co_await node_.pages.DiscardFront(extent, forward_delay);
   // Such a write-back may be waiting for the writer.
@@ -240,16 +243,38 @@ Task<> MappedPages::ApplyNotice(Extent extent, ServerId home, Callback on_delay)
   }
 }
 
+// Only its write-back shows that a page is dirty.
+Task<> MappedPages::FindStoresBeforeUpdate(Extent extent, Promise<bool> done) {
+  const auto end_write = fence_.BeginLateWrite(extent);
+  co_await done.Wait();
+  co_await node_.backing.WriteBack(extent);
+}
+
 void MappedPages::ApplyFailedWrite(Extent extent) {
   if (node_.pages.may_be_cached()) tasks_.Spawn(UpdateAfterFence(extent));
 }
 
+Task<> MappedPages::WaitForFailedWrites(TimePoint start_time) {
+  while (failed_write_count_ != 0) {
+    const bool is_updating = failed_write_count_ > unfenced_write_count_;
+    const TimePoint deadline =
+        start_time + (is_updating ? client::kFailedWriteTimeout : kNoticeTimeout);
+    if (link_.loop().Now() >= deadline) break;
+    co_await state_changed_.WaitUntil(deadline);
+  }
+}
+
 Task<> MappedPages::UpdateAfterFence(Extent extent) {
+  ++failed_write_count_;
+  ++unfenced_write_count_;
   // The caller may be in a destructor.
   co_await YieldToLoop(link_.loop());
   const Status status = co_await fence_.PrepareRead(extent);
+  --unfenced_write_count_;
   Task<> update = status.ok() ? node_.pages.Update(extent) : node_.pages.Discard(extent);
   co_await update;
+  --failed_write_count_;
+  state_changed_.NotifyAll();
 }
 
 Task<> MappedPages::UpdatePages(Extent extent) {
@@ -375,6 +400,7 @@ Task<MappedPages::Outcome> MappedPages::ComputeChanges(PageUpdate& update) {
     std::ranges::copy(copies.FindChanges(offset, bytes), std::back_inserter(changes));
   }
   copies.RecordUpdate(changes);
+  fence_.RecordUpdate(changes);
   update.BeginStores(std::move(changes));
   copied_end_ = std::max(copied_end_, extent.end());
   co_return Outcome::kUpdated;

@@ -40,10 +40,13 @@ class MappedPages final : public KernelPages::Updater {
   // Stores what a program has changed in `data`, the kernel's bytes of `transfer`.
   Task<Status> WriteBack(KernelPages::Transfer& transfer, ByteView data);
   // Makes both inodes show another connection's write to the bytes of `home` in `extent`.
-  // `on_delay` is called periodically while the writer should keep waiting.
-  Task<> ApplyNotice(Extent extent, ServerId home, Callback on_delay);
+  // `on_delay` is called periodically while the writer should keep waiting. See SizeNotice for
+  // `is_late_write`.
+  Task<> ApplyNotice(Extent extent, ServerId home, bool is_late_write, Callback on_delay);
   // The same for a failed write of this shard's connections, which causes no notice.
   void ApplyFailedWrite(Extent extent);
+  // Waits for those updates, with the timeouts of client::WaitForFailedWrite since `start_time`.
+  Task<> WaitForFailedWrites(TimePoint start_time);
 
   // A write-back leaves out the bytes that an update is storing. This waits until they are written.
   Task<> WaitForDeferredStores(Extent extent);
@@ -70,6 +73,7 @@ class MappedPages final : public KernelPages::Updater {
   // Begins the stores of `update`, and applies them to the copies.
   Task<Outcome> ComputeChanges(PageUpdate& update);
   Task<> WriteDeferredPages(PageUpdate& update);
+  Task<> FindStoresBeforeUpdate(Extent extent, Promise<bool> done);
   Task<> UpdateAfterFence(Extent extent);
   Task<> CompleteExtensions();
 
@@ -91,9 +95,11 @@ class MappedPages final : public KernelPages::Updater {
   MappingRegistry::Registration loss_registration_;
   bool has_front_pages_ = false;
   bool has_stores_ = false;
-  std::uint64_t copied_end_ = 0;  // The last page's copy has only zeros from here on.
-  Extent extension_;              // Cached pages may lack these bytes.
-  std::size_t loss_count_ = 0;    // Of the results of BeginPageLoss.
+  std::uint64_t copied_end_ = 0;          // The last page's copy has only zeros from here on.
+  Extent extension_;                      // Cached pages may lack these bytes.
+  std::size_t loss_count_ = 0;            // Of the results of BeginPageLoss.
+  std::size_t unfenced_write_count_ = 0;  // Of the failed writes whose homes have not answered.
+  std::size_t failed_write_count_ = 0;    // Of those that the pages may not show yet.
   std::optional<PageLoss> loss_;
   // CountUncheckedReads before the first PageLoss that is not reported.
   std::optional<std::uint64_t> unchecked_read_count_;

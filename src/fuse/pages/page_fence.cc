@@ -16,6 +16,12 @@ constexpr std::size_t kMaxGapSize = 32 * kKiB;
 constexpr std::size_t kMaxRewriteSize = 4 * kMiB;
 constexpr Duration kRetryDelay = 20ms;
 
+Status MakeReplacedStoreError(std::uint64_t offset) {
+  return MakeError(
+      EIO, "the late data of a failed write may have replaced stores to the page at offset={}",
+      offset);
+}
+
 }  // namespace
 
 Task<Status> PageFence::PrepareRead(Extent extent) {
@@ -31,12 +37,25 @@ Task<Status> PageFence::PrepareRead(Extent extent) {
 void PageFence::RecordWriteBack(Extent extent) {
   if (extent.size == 0) return;
   for (const std::uint64_t offset : node_.page_copies.ListPages(extent)) {
+    for (const LateWrite& write : late_writes_) {
+      if (write.changed_offsets.contains(offset))
+        node_.RecordStoreFailure(MakeReplacedStoreError(offset));
+    }
     const auto overlaps = [offset](Extent other) { return DoOverlap({offset, kPageSize}, other); };
     const bool has_hash = !absent_homes_.empty() && std::ranges::none_of(changes_, overlaps);
     waiting_pages_[offset] =
         has_hash ? std::optional(node_.page_copies.GetHash(offset)) : std::nullopt;
   }
   if (batch_.empty()) tasks_.Spawn(RunBatches());
+}
+
+void PageFence::RecordUpdate(const std::vector<WriteExtent>& changes) {
+  for (LateWrite& write : late_writes_) {
+    for (const WriteExtent& change : changes) {
+      if (DoOverlap(write.extent, {change.offset, change.data.size()}))
+        write.changed_offsets.insert(change.offset - change.offset % kPageSize);
+    }
+  }
 }
 
 void PageFence::RecordChange(Extent extent) {
@@ -140,12 +159,7 @@ Status PageFence::VerifyPages(std::uint64_t offset, ByteView bytes) const {
     // The notice of a truncate follows its effect.
     if (may_be_truncated && (page_bytes.size() < kPageSize || page_bytes.back() == std::byte{0}))
       continue;
-    if (hash && *hash != HashPage(page_bytes)) {
-      return MakeError(
-          EIO,
-          "a failed write on a returned disk may have replaced stores to the page at offset={}",
-          page->first);
-    }
+    if (hash && *hash != HashPage(page_bytes)) return MakeReplacedStoreError(page->first);
   }
   return {};
 }

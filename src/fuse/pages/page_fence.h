@@ -35,8 +35,20 @@ class PageFence {
     return ScopeExit(
         [this, entry = changes_.insert(changes_.end(), extent)] { changes_.erase(entry); });
   }
+  // For a write that may have failed before the program's stores. Until the result is destroyed, a
+  // write-back of a page that an update has changed in `extent` counts as a loss of stores.
+  auto BeginLateWrite(Extent extent) {
+    return ScopeExit([this, entry = late_writes_.insert(late_writes_.end(), {extent})] {
+      late_writes_.erase(entry);
+    });
+  }
+  void RecordUpdate(const std::vector<WriteExtent>& changes);
 
  private:
+  struct LateWrite {
+    Extent extent;
+    std::set<std::uint64_t> changed_offsets;  // Of pages.
+  };
   // By offset: the hash of the page in the file, or nullopt if a known write may have changed it.
   using PageHashes = std::map<std::uint64_t, std::optional<std::uint64_t>>;
 
@@ -50,6 +62,7 @@ class PageFence {
   std::set<ServerId> absent_homes_;  // Their disk was absent at a read of pages.
   Revision absent_revision_ = 0;     // The file's truncate revision at the first such read.
   std::list<Extent> changes_;
+  std::list<LateWrite> late_writes_;
   PageHashes waiting_pages_;
   PageHashes batch_;
   std::uint64_t batch_count_ = 0;  // Of those that have ended.

@@ -84,7 +84,7 @@ Task<Status> ScanApplier::ApplyFile(const ScannedFile& scanned, bool is_scan) {
     }
   }
   std::vector<FragmentKey> absent_keys;
-  bool has_new_copy = false;
+  std::vector<Extent> new_copy_ranges;
   const auto check_member = [&](std::size_t index) -> Task<Status> {
     const FragmentEntry& entry = scanned.members[index];
     SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.settings.chunk_size));
@@ -94,7 +94,8 @@ Task<Status> ScanApplier::ApplyFile(const ScannedFile& scanned, bool is_scan) {
                             stored->entry.state != FragmentState::kStored &&
                             stored->entry.delegate != entry.delegate;
     if (!stored || is_located) records.emplace_back(PutFragment{file, entry});
-    has_new_copy |= !stored && entry.state == FragmentState::kRemote;
+    if (!stored && entry.state == FragmentState::kRemote)
+      new_copy_ranges.push_back(GetSpan(entry.fragment.extents));
     const bool is_missing = (stored ? stored->entry : entry).state == FragmentState::kMissing;
     if (is_scan && is_missing) context_.statistics.remaining_bytes += entry.fragment.GetSize();
     if (!has_returned_ && (!stored || is_missing)) absent_keys.push_back(entry.fragment.GetKey());
@@ -105,7 +106,9 @@ Task<Status> ScanApplier::ApplyFile(const ScannedFile& scanned, bool is_scan) {
   const bool has_records = !records.empty();
   const Status status = co_await AppendRecords(context_, std::move(records));
   // A failed write's copy may have reached its delegate after a read had loaded the range.
-  if (has_new_copy) context_.host.AnnounceChange(file);
+  if (!new_copy_ranges.empty()) context_.host.AnnounceChange(file);
+  for (const Extent range : CoverExtents(std::move(new_copy_ranges)))
+    context_.host.SendPageNotices(file, range);
   if (status.ok() && has_records) full_disk_expiry_ = TimePoint::min();
   if (status.code() == ENOSPC) {
     full_disk_expiry_ = context_.loop.Now() + kFullDiskLifetime;

@@ -290,10 +290,16 @@ Task<> ShardDirectory::AnnounceNewCopies(FileId file, const FragmentMap& entries
     const auto bucket = buckets_.find({file, item.first.offset / bucket_size_});
     return bucket == buckets_.end() || !bucket->second->entries.contains(item.first);
   };
-  if (std::ranges::none_of(entries, is_new)) co_return;
-  while (host_ != nullptr) {
+  std::vector<Extent> ranges;
+  for (const auto& item : entries) {
+    if (is_new(item)) ranges.push_back(GetSpan(item.second.fragment.extents));
+  }
+  while (host_ != nullptr && !ranges.empty()) {
     const TimePoint lease_expiry = host_->AnnounceChange(file);
-    if (lease_expiry <= loop_.Now()) break;
+    if (lease_expiry <= loop_.Now()) {
+      for (const Extent range : CoverExtents(ranges)) host_->SendPageNotices(file, range);
+      break;
+    }
     co_await SleepUntil(loop_, lease_expiry);
   }
 }

@@ -60,17 +60,19 @@ bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
   return HasPendingNotices(file, writer_session_id);
 }
 
-void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id) {
+void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id,
+                                     bool is_late_write) {
   for (auto entry = page_watches_.lower_bound({file, 0});
        entry != page_watches_.end() && entry->first.first == file; ++entry) {
     const std::uint64_t session_id = entry->first.second;
-    if (session_id != writer_session_id) SendNotice(file, session_id, entry->second, range);
+    if (session_id != writer_session_id)
+      SendNotice(file, session_id, entry->second, range, is_late_write);
   }
 }
 
 void SizeWatchTable::SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
-                                std::optional<Extent> pages) {
-  const std::uint64_t id = ++last_notice_id_;
+                                std::optional<Extent> pages, bool is_late_write) {
+  const std::uint64_t id = ++last_notice_id_ | (is_late_write ? SizeNotice::kLateWriteBit : 0);
   notices_[file].push_back(std::make_shared<Notice>(
       Notice{id, session_id, loop_.Now() + kNoticeTimeout, Condition(loop_)}));
   // A mount relies on its watch until it has noticed that its connection is closed.

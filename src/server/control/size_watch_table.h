@@ -38,7 +38,8 @@ class SizeWatchTable {
   // Call it once a change is visible. Returns HasPendingNotices.
   bool SendNotices(FileId file, SizeVersion version, std::uint64_t writer_session_id);
   // The same for changed bytes. `range` is as in SizeNotice.
-  void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id);
+  void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id,
+                       bool is_late_write = false);
   // Whether a change must not return to its caller before WaitForWatchers.
   bool HasPendingNotices(FileId file, std::uint64_t writer_session_id) const {
     return HasUnknownWatches() || changes_.GetSizeLeaseExpiry(file) > loop_.Now() ||
@@ -68,7 +69,7 @@ class SizeWatchTable {
   void AddWatch(const SessionPtr& session, StreamId stream_id, const WatchSize& message);
   void AddPageWatch(const SessionPtr& session, StreamId stream_id, const WatchPages& message);
   void SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
-                  std::optional<Extent> pages);
+                  std::optional<Extent> pages, bool is_late_write = false);
   void EndNotice(Notice& notice) const;
   // Returns the notices of `file` that `writer_session_id` must wait for.
   NoticeList ListPendingNotices(FileId file, std::uint64_t writer_session_id) const;

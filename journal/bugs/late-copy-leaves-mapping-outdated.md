@@ -1,0 +1,15 @@
+# A write that failed during a failover left mappings outdated
+
+**Found by** a model-run test that recorded the clients' calls. `pread` returned the write's bytes, a mapping of the same descriptor kept the old ones, and each `msync` of that page gave `EIO`.
+
+**Cause.** The write had stored its data at a delegate, but had not sent the location, which causes the page notice. When a listing found the copy, the acting owner only ended the read leases.
+`msync` compared the page with the file, and failed without updating it.
+
+**Fix.** The acting owner, and the scan of a server that has returned, send page notices for each copy that they find. A failed comparison updates the pages.
+
+The notice alone would have turned that `EIO` into a silent loss, since its update [replaces stores of a byte's old value](late-write-replaces-mapped-stores.md). So the top bit of its id marks it,
+and the mount reports `EIO` once if it changes a dirty page. Release 0.5.0 only echoes the id, so the format is unchanged.
+
+**Cost.** A mount writes the pages of such a notice back at once. A live write whose copy is listed before its location arrives can give that `EIO` too, as it could before.
+
+**Test.** `LateCopyTest.AMappingShowsTheCopyAfterAListing`.
