@@ -58,10 +58,12 @@ Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest requ
                                                              std::uint64_t session_id) {
   SF_CO_ASSIGN_OR_RETURN(VersionGrant grant,
                          context_.versions.GrantWriteVersion(request.file, request.end_offset));
-  // An end offset of 0 delays no append, but a replacement of mapped pages gives way.
   grant.mode_age_us = GetModeAgeUs(context_.appends.ListAppends(request.file));
   if (context_.versions.MayReceiveBufferedWrite(request.file, session_id)) {
+    // An end offset of 0 delays no append, but a replacement of mapped pages gives way.
     grant.buffered_end_offset = grant.buffered_end_offset.value_or(0);
+  } else if (!context_.versions.MayReceiveBufferedWrite(request.file, /*session_id=*/0)) {
+    grant.buffered_end_offset.reset();
   }
   co_return grant;
 }
