@@ -140,20 +140,25 @@ Task<Result<bool>> SendRequest(Shard& shard, const LockCall& call, FileLock lock
   co_return result;
 }
 
-// The next holder may be on another host, and may use a mapping.
-Task<> PublishChanges(FileNode& node) {
+// The next holder may be on another host, and may use a mapping. Many programs ignore the result of
+// an unlock, so fsync or close reports the same failure again.
+Task<Status> PublishChanges(const Handle& handle) {
+  FileNode& node = *handle.node;
   co_await node.WriteBackStores({});
   co_await node.WaitUntilVisible();
+  if (!handle.can_write() || handle.known_write_back_failure == node.write_back_failure)
+    co_return Status();
+  co_return *node.write_back_failure;
 }
 
 Task<Status> Unlock(Shard& shard, const LockCall& call, FileLock lock) {
   FileNode& node = *call.handle.node;
   if (!node.lock_holders.Contains(GetHolderKey(lock))) co_return Status();
-  co_await PublishChanges(node);
+  const Status publication_status = co_await PublishChanges(call.handle);
   const SessionId session = node.lock_holders.FindSession(GetHolderKey(lock));
   const Status lease_status = co_await CheckNotLost(shard, session);
   SF_CO_RETURN_IF_ERROR(co_await SendRequest(shard, call, lock));
-  co_return lease_status;
+  co_return lease_status.ok() ? publication_status : lease_status;
 }
 
 // Returns the result of SendRequest.
@@ -168,7 +173,10 @@ Task<Result<bool>> TryLock(Shard& shard, const LockCall& call, FileLock lock) {
   const SessionId held_session = node.lock_holders.FindSession(GetHolderKey(lock));
   SF_CO_RETURN_IF_ERROR(co_await CheckNotLost(shard, held_session));
   // A downgrade lets readers in.
-  if (held_session != 0 && lock.mode == LockMode::kShared) co_await PublishChanges(node);
+  if (held_session != 0 && lock.mode == LockMode::kShared) {
+    const Status status = co_await PublishChanges(call.handle);
+    if (!status.ok() && node.lock_holders.IsWeakenedBy(lock)) co_return status;
+  }
   co_return co_await SendRequest(shard, call, lock);
 }
 
