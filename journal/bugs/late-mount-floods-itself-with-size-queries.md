@@ -18,9 +18,11 @@ A poll that installs the watch by itself would save that frame, but needs a new 
 
 | 500 readers on a seventh of a core | Release 0.5.0 | Fixed |
 |---|---|---|
-| CPU time for each byte, relative to 20 readers | above 5, unfinished | 1.9 |
-| Slowest 4 KiB read after a pause of 3.5 s, with 1,000 open files | 8.7 and 16.3 s | 0.37 s |
+| CPU time for each byte, relative to 20 readers | above 5, unfinished | 1.9 and 2.0 |
+| Slowest 4 KiB read after a pause of 3.5 s, with 1,000 open files | 8.7 and 16.3 s | 0.20 to 0.37 s |
 
 The first column is the finder's. The second is from a machine with a load average of about 100.
+Most of the remaining factor is the cost of 500 processes, not of the delay: the same 500 readers cost the mount 3.9 s of CPU time on a whole core, and 5.4 s on a seventh.
+In three runs whose core had nine further busy loops, the read did not end within 80 s. The ratio was 1.8 to 2.0 by then.
 
 **Test.** `LostWatchTest.AMountThatHasLostItsWatchesSendsOnlyItsPolls`.
