@@ -167,6 +167,21 @@ TEST_F(StallTest, OnlyBusyDiskUnderAQuotaKeepsItsShard) {
   EXPECT_FALSE(HasShardMoved());
 }
 
+TEST_F(StallTest, DiskThatStallsOnlyUnderBackgroundWorkKeepsItsShard) {
+  Start();
+  const auto scrub_repeatedly = [this]() -> Task<> {
+    while (true) {
+      std::ignore = co_await scenario_->Scrub(TimePoint::max());
+      co_await SleepFor(scenario_->control_loop(), 10ms);
+    }
+  };
+  GetServer(1).drive().options().min_latency = GetServer(1).drive().options().max_latency = 800ms;
+  TaskScope scrubs;
+  scrubs.Spawn(scrub_repeatedly());
+  scenario_->RunFor(1min);
+  EXPECT_FALSE(HasShardMoved());
+}
+
 TEST_F(StallTest, ServerThatCannotFailOverIsSlowUntilItsStallsEnd) {
   config_.has_failover = false;
   Start();

@@ -88,6 +88,7 @@ void FlowScheduler::AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> f
   peer->flows.emplace(flow->stream_id(), flow);
   ++counters_.active_count;
   SF_CHECK(counters_.active_count <= options_.max_flow_count);  // I2
+  load_.BeginFlow();
   load_.AddBacklog(flow->remaining_size_);
   RequestBuffers(*flow);
 }
@@ -218,6 +219,7 @@ void FlowScheduler::EndFlow(Flow& flow) {
   Dequeue(flow);
   flow.is_active_ = false;
   --counters_.active_count;
+  load_.EndFlow();
   TrimBacklog(flow);
   flow.peer().flows.erase(flow.stream_id());
   flow.OnEnd();

@@ -44,7 +44,13 @@ void HealthMonitor::UpdateView(const ClusterView& view) {
   }
 }
 
+void HealthMonitor::BeginLocation() {
+  ++pending_location_count_;
+  stalls_.NoteLocation();
+}
+
 void HealthMonitor::EndLocation(std::optional<Duration> latency) {
+  stalls_.NoteLocation();
   --pending_location_count_;
   last_location_time_ = loop_.Now();
   if (latency) location_latency_ += (*latency - location_latency_) / 8;

@@ -45,7 +45,7 @@ class HealthMonitor {
   // Call when the server starts to answer clients.
   void StartServing() { serving_start_time_ = loop_.Now(); }
   // Bracket the commit of a location record. `latency` is unset if it has failed.
-  void BeginLocation() { ++pending_location_count_; }
+  void BeginLocation();
   void EndLocation(std::optional<Duration> latency);
 
  private:

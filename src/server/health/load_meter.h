@@ -30,6 +30,12 @@ class LoadMeter {
   void CancelBacklog(std::uint64_t size) { SetBacklog(backlog_size_ - size); }
   // Removes bytes that were served.
   void CompleteBacklog(std::uint64_t size);
+  // The buffered bytes of a flow stay in the backlog after its end, when no client waits for them.
+  void BeginFlow() { ++flow_count_; }
+  void EndFlow() {
+    --flow_count_;
+    flow_end_time_ = clock_.Now();
+  }
   // Makes the rate unknown, and keeps the backlog.
   void ResetRate();
 
@@ -38,6 +44,7 @@ class LoadMeter {
   // The load if the backlog had `added_size` more bytes.
   Load GetLoad(std::uint64_t added_size = 0) const;
   bool WasBusySince(TimePoint time) const { return backlog_size_ > 0 || update_time_ >= time; }
+  bool HadFlowSince(TimePoint time) const { return flow_count_ > 0 || flow_end_time_ >= time; }
   // Whether the rate covers a whole window.
   bool IsSettled() const { return busy_time_ + GetWaitTime() >= kWindow; }
 
@@ -55,6 +62,8 @@ class LoadMeter {
 
   const Clock& clock_;
   std::uint64_t backlog_size_ = 0;
+  std::size_t flow_count_ = 0;
+  TimePoint flow_end_time_ = TimePoint::min();
   TimePoint update_time_;
   Duration wait_time_{};  // Up to `update_time_`.
   std::deque<Sample> samples_;

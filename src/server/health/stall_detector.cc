@@ -9,6 +9,7 @@ constexpr Duration kSampleInterval = 20ms;
 // After this many samples without a flow or a report, only a hung disk matters.
 constexpr int kMaxIdleSampleCount = 100;
 constexpr int kIdleSampleCountPerLease = 20;
+constexpr Duration kMaxReportAge = kMaxIdleSampleCount * kSampleInterval;
 constexpr Duration kMinStall = 50ms;
 // A saturated disk or CPU with a quota also stops in each time slice, but not for this long.
 constexpr Duration kMaxSaturationStall = 500ms;
@@ -71,6 +72,7 @@ Task<> StallDetector::Run() {
 void StallDetector::RecordStalls(Duration lateness) {
   if (ExceedsPeerDelay(lateness) && (lateness > kMaxSaturationStall || !IsProcessSaturated())) {
     AddStall(process_share_, lateness);
+    stall_end_time_ = loop_.Now();
   }
   const auto record_disk_stall = [this](const DiskWatch::Direction& direction,
                                         DiskRate StallReport::*peak_rate, bool is_bypassed,
@@ -79,13 +81,23 @@ void StallDetector::RecordStalls(Duration lateness) {
     const Duration duration = direction.ended_stall_time;
     if (ExceedsPeerDelay(duration) &&
         (duration > kMaxSaturationStall || (!is_bypassed && !IsDiskSaturated(peak_rate)))) {
-      AddStall(share, duration);
+      // Background work alone can saturate a slow disk. Peers that ask compare their own stalls.
+      const bool has_delayed_client = HasDelayedClient(duration);
+      if (has_delayed_client || report_time_ > loop_.Now() - duration - kMaxReportAge)
+        AddStall(share, duration);
+      if (has_delayed_client) stall_end_time_ = loop_.Now();
     }
   };
   // A bypassed read needs no data from this disk, whereas a bypassed write needs a location record.
   record_disk_stall(disk_.writes(), &StallReport::peak_write_rate, false, write_share_);
   record_disk_stall(disk_.reads(), &StallReport::peak_read_rate, reads_.stragglers.IsSlow(),
                     read_share_);
+}
+
+bool StallDetector::HasDelayedClient(Duration duration) const {
+  const TimePoint start_time = loop_.Now() - duration - kSampleInterval;
+  return writes_.load.HadFlowSince(start_time) || reads_.load.HadFlowSince(start_time) ||
+         location_time_ >= start_time;
 }
 
 bool StallDetector::ExceedsPeerDelay(Duration duration) {
@@ -120,7 +132,6 @@ bool StallDetector::IsDiskSaturated(DiskRate StallReport::*peak_rate) const {
 void StallDetector::AddStall(double& share, Duration duration) {
   share -= std::expm1(-1.0 * std::min(duration, lease_duration_) /
                       (kTimeConstantLeaseCount * lease_duration_));
-  stall_end_time_ = loop_.Now();
 }
 
 double StallDetector::GetStalledShare() const {

@@ -19,10 +19,15 @@ class StallDetector {
   const DiskWatch& disk() const { return disk_; }
   // Also makes an idle server measure its stalls, since the caller compares its own with them.
   StallReport ReportStalls();
+  // Call when the commit of a location record begins or ends.
+  void NoteLocation() { location_time_ = loop_.Now(); }
 
  private:
   Task<> Run();
   void RecordStalls(Duration lateness);
+  // Whether a client's request has needed the disk during a stall of `duration` that has just
+  // ended.
+  bool HasDelayedClient(Duration duration) const;
   // Whether a stall of `duration` is much longer than a flow takes at the peers.
   bool ExceedsPeerDelay(Duration duration);
   // Whether the process has a queue, and serves it about as fast as its peers serve theirs.
@@ -44,7 +49,8 @@ class StallDetector {
   double process_share_ = 0;
   double write_share_ = 0;
   double read_share_ = 0;
-  TimePoint stall_end_time_ = TimePoint::min();
+  TimePoint stall_end_time_ = TimePoint::min();  // Of the last one that may have delayed a client.
+  TimePoint location_time_ = TimePoint::min();
   TimePoint report_time_ = TimePoint::min();
   bool is_stalling_ = false;
   TaskScope tasks_;

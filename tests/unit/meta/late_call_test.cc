@@ -51,7 +51,7 @@ TEST_F(LateCallTest, ALongQueueBehindASlowEtcdCausesFewCopies) {
   const TimePoint start_time = simulator_.Now();
   for (const Result<CreateReply>& reply : RunTask(WhenAll(std::move(calls))))
     ASSERT_TRUE(reply.ok()) << reply.status().message();
-  ASSERT_GT((simulator_.Now() - start_time) / 1s, 20);
+  EXPECT_GT((simulator_.Now() - start_time) / 1s, 20);
   simulator_.RunFor(1min);
   EXPECT_LT(CountExecutedCalls("create"), call_count * 11 / 10);
 }
