@@ -214,6 +214,52 @@ TEST_P(StragglerTest, DiskThatIsSlowFromTheStart) {
   EXPECT_GT(efficiency, 0.55);
 }
 
+// All ranks of a job are on one host.
+class SingleClientTest : public testing::Test {
+ protected:
+  // Writes a file for each rank, and returns the servers that were slow at any time.
+  std::set<ServerId> WriteAndListSlowServers(int rank_count) {
+    std::vector<TrackedFile*> files;
+    while (std::ssize(files) < rank_count)
+      files.push_back(&scenario_.CreateFile(fmt::format("/{}", files.size())));
+    std::vector<std::shared_ptr<std::optional<Status>>> ranks;
+    for (TrackedFile* file : files) ranks.push_back(scenario_.Start(WriteFile(*file)));
+    std::set<ServerId> ids;
+    while (!std::ranges::all_of(ranks, [](const auto& rank) { return rank->has_value(); })) {
+      scenario_.RunFor(200ms);
+      for (const ServerId id : checkpoint_.ListSlowServers()) ids.insert(id);
+    }
+    for (const auto& rank : ranks) SF_EXPECT_OK(**rank);
+    return ids;
+  }
+
+  Task<Status> WriteFile(TrackedFile& file) {
+    for (std::uint64_t offset = 0; offset < 4 * kCallSize; offset += kCallSize) {
+      const std::vector<Extent> extents = {{offset, kCallSize}};
+      SF_CO_RETURN_IF_ERROR(co_await scenario_.client().Write(file, extents, kLongTimeout));
+    }
+    co_return Status();
+  }
+
+  Checkpoint checkpoint_{MakeConfig(Redundancy::kParity)};
+  Scenario& scenario_ = checkpoint_.scenario();
+};
+
+TEST_F(SingleClientTest, ClientWithASlowLinkMakesNoServerSlow) {
+  scenario_.fabric().SetBandwidth(scenario_.clients()[0]->host(), 1 * kMiB);
+  EXPECT_THAT(WriteAndListSlowServers(60), testing::IsEmpty());
+}
+
+TEST_F(SingleClientTest, ClientThatIsShortOfCpuTimeMakesNoServerSlow) {
+  scenario_.clients()[0]->SetSchedulingDelay(30ms);
+  EXPECT_THAT(WriteAndListSlowServers(60), testing::IsEmpty());
+}
+
+TEST_F(SingleClientTest, ServerWithASlowLinkIsStillFound) {
+  checkpoint_.LimitLink();
+  EXPECT_THAT(WriteAndListSlowServers(60), testing::ElementsAre(checkpoint_.straggler().id()));
+}
+
 TEST(StragglerSwitchTest, WithoutAvoidanceTheSlowDiskSetsTheThroughput) {
   ClusterConfig config = MakeConfig(Redundancy::kNone);
   config.engine.avoids_stragglers = false;

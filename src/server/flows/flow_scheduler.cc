@@ -369,7 +369,9 @@ void FlowScheduler::ScanFlows() {
   if (!stalled_peers.empty() && idle_count_ >= buffer_count_ / kProbeIdleDivisor) {
     ProbeWaitingPeers();
   }
-  stragglers_.Update({used_count_ + prefetch_count_, awaited_count, idle_count_});
+  const auto has_flows = [](const auto& entry) { return !entry.second->flows.empty(); };
+  stragglers_.Update({used_count_ + prefetch_count_, awaited_count, idle_count_},
+                     std::ranges::count_if(peers_, has_flows));
   if (stragglers_.IsBacklogExcessive()) BypassAdmittedFlows();
   ScheduleDispatch();
   if (counters_.active_count > 0) StartScanTimer();

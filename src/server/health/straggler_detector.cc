@@ -20,6 +20,10 @@ constexpr std::array<RateThreshold, 3> kLowRates = {{
     // A server with a weak CPU falls below this for a few seconds during a connection storm.
     {0.5, 5s},
 }};
+// A client that is short of bandwidth or CPU time neglects each of its connections in turn. While
+// the flows wait for so few clients and not for the disk, only a lasting low rate is evidence.
+constexpr std::size_t kMaxFewClientCount = 4;
+constexpr Duration kFewClientsConfirmationTime = 5s;
 // The gap above kLowRates prevents flapping.
 constexpr RateThreshold kRecoveredRate{0.7, 1s};
 
@@ -73,12 +77,15 @@ void StragglerDetector::RecordFlowLatency(Duration latency) {
 
 // The credits of a paused client are a backlog that is never served, which looks like a low rate.
 // But then the other flows finish promptly, or nothing happens at all.
-void StragglerDetector::Update(const BufferUsage& buffers) {
+void StragglerDetector::Update(const BufferUsage& buffers, std::size_t client_count) {
   const bool has_peer_load =
       (IsSlow() || load_.GetLoad().delay > kMinSlowDelay) && UpdatePeerLoad();
   if (completed_count_ > 0 || buffers.used_count > buffers.idle_count) {
+    const bool may_wait_for_client =
+        client_count <= kMaxFewClientCount && 2 * mean_in_transit_count_ >= mean_used_count_ - 0.5;
     CompareRates(has_peer_load ? load_.GetRate() / peer_load_.bytes_per_second : 1,
-                 /*are_flows_late=*/total_latency_ >= completed_count_ * kMinLateLatency);
+                 /*are_flows_late=*/total_latency_ >= completed_count_ * kMinLateLatency,
+                 may_wait_for_client ? kFewClientsConfirmationTime : Duration());
   }
   total_latency_ = {};
   completed_count_ = 0;
@@ -98,14 +105,15 @@ bool StragglerDetector::UpdatePeerLoad() {
   return true;
 }
 
-void StragglerDetector::CompareRates(double fraction, bool are_flows_late) {
+void StragglerDetector::CompareRates(double fraction, bool are_flows_late,
+                                     Duration min_confirmation_time) {
   const TimePoint now = clock_.Now();
   const bool is_behind = are_flows_late && load_.IsSettled() &&
                          load_.GetLoad().delay > 2 * peer_load_.delay + kMinSlowDelay;
   for (std::size_t index = 0; index < kLowRates.size(); ++index) {
     const RateThreshold& threshold = kLowRates[index];
     if (low_rates_.at(index).Update(is_behind && fraction < threshold.fraction, now,
-                                    threshold.confirmation_time)) {
+                                    std::max(threshold.confirmation_time, min_confirmation_time))) {
       slow_end_time_ = now + kSlowDuration;
     }
   }

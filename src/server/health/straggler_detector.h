@@ -32,8 +32,8 @@ class StragglerDetector {
   void MarkSlow();
   // Records the time from the arrival of an ordinary flow to its completion.
   void RecordFlowLatency(Duration latency);
-  // Call it about every 100 ms while there are flows.
-  void Update(const BufferUsage& buffers);
+  // Call it about every 100 ms while there are flows, which belong to `client_count` clients.
+  void Update(const BufferUsage& buffers, std::size_t client_count);
   // Whether to bypass a new flow of `size` bytes. A slow server keeps the flows that it can finish
   // about as soon as the other servers finish theirs, so it stays busy and delays no call.
   bool DecideBypass(std::uint64_t size);
@@ -59,7 +59,7 @@ class StragglerDetector {
   // Returns whether the load of the peers is known.
   bool UpdatePeerLoad();
   // `fraction` is this server's rate over that of its peers.
-  void CompareRates(double fraction, bool are_flows_late);
+  void CompareRates(double fraction, bool are_flows_late, Duration min_confirmation_time);
   Duration GetDelayLimit() const;
 
   const Clock& clock_;

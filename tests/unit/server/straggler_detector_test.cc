@@ -34,7 +34,7 @@ class StragglerDetectorTest : public testing::Test {
       meter_.AddBacklog(size);
       meter_.CompleteBacklog(size);
       if (size > 0) detector_.RecordFlowLatency(flow_latency_);
-      detector_.Update(buffers_);
+      detector_.Update(buffers_, /*client_count=*/100);
       if (!IsSlow()) healthy_time += kStep;
     }
     return healthy_time;
