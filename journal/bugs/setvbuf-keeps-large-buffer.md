@@ -6,6 +6,7 @@
 
 **Cause.** For a null buffer, glibc ignores the size and keeps the stream's present buffer.
 
-**Fix.** The preload library interposes `setvbuf`, and replaces its own buffer by one of the C library's usual size.
+**Fix.** The preload library interposes `setvbuf`, and replaces its own buffer if the program asks for a smaller one.
+The first version always allocated 8 KiB, as glibc does. A second model-run test showed that a program that asks for 16 MiB then took ten times as long.
 
 **Test.** `StreamBufferTest`.

@@ -51,8 +51,8 @@ extern "C" int setvbuf(FILE* stream, char* buffer, int mode, std::size_t size) n
   // Without `buffer`, glibc would keep the present one instead of allocating one of its own size.
   const bool has_own_buffer = kBufferSize != 0 && __fbufsize(stream) == kBufferSize &&
                               (stream->_flags & kCallerOwnsBufferFlag) == 0;
-  if (has_own_buffer && buffer == nullptr && mode != _IONBF)
-    return AllocateBuffer(stream, mode, BUFSIZ);
+  if (has_own_buffer && buffer == nullptr && mode != _IONBF && size < kBufferSize)
+    return AllocateBuffer(stream, mode, std::max<std::size_t>(size, BUFSIZ));
   return SF_NEXT(setvbuf)(stream, buffer, mode, size);
 }
 

@@ -91,6 +91,8 @@ TEST_P(StreamBufferTest, OnlyStreamsThatWriteAFileOfAMountGetTheBufferAndFreeIt)
                GetBufferSize(fopen("$LOCAL/file", "w")) < 1 << 20);
         stream = fopen("other", "w");
         assert(setvbuf(stream, NULL, _IOFBF, BUFSIZ) == 0 && GetBufferSize(stream) == BUFSIZ);
+        stream = fopen("other", "w");
+        assert(setvbuf(stream, NULL, _IOFBF, 16 << 20) == 0 && GetBufferSize(stream) == 1 << 20);
         const struct mallinfo2 heap = mallinfo2();
         assert(heap.uordblks + heap.hblkhd < 1 << 20);
       }
