@@ -1,5 +1,6 @@
 #include "cluster/drain.h"
 
+#include <numeric>
 #include "cluster/migration_steps.h"
 #include "config/units.h"
 #include "meta/namespace/placement.h"
@@ -7,6 +8,7 @@
 #include "protocol/file_list_cursor.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/placement.h"
+#include "protocol/query_messages.h"
 #include "protocol/rebalance_messages.h"
 #include "tools/file_copy.h"
 #include "tools/file_tree.h"
@@ -14,6 +16,7 @@
 namespace stripeflow {
 namespace {
 
+constexpr std::uint32_t kSeekFragmentCount = 256;
 constexpr Duration kSnapshotTimeout = 10s;
 
 // Returns the incarnations of the servers of `layout`. Each must be healthy or rebuilt.
@@ -32,23 +35,45 @@ Result<std::vector<Dependency>> ListIncarnations(const ClusterSnapshot& snapshot
   return incarnations;
 }
 
-// Returns an upper bound of the bytes of `file` that are not holes, or `size` if it is unknown.
+// Returns an upper bound of the bytes of one home of `file` that are not holes.
+Task<std::uint64_t> QueryHomeDataSize(ClusterMonitor& monitor, const ServerInfo& home,
+                                      const FileInfo& file, std::uint64_t local_size) {
+  const TimePoint deadline = monitor.loop().Now() + kSnapshotTimeout;
+  const SizeRequest query{.file = file.id, .min_revision = file.last_truncate.revision};
+  const Result<SizeReply> summary = co_await monitor.GetChannel(home).Call(query, deadline);
+  if (!summary.ok()) co_return local_size;
+  if (summary->data_size) co_return std::min(*summary->data_size, local_size);
+  // An acting owner does not count them, so this subtracts the holes that it finds in time.
+  SeekRequest request{.file = file.id,
+                      .home = home.id,
+                      .finds_data = true,
+                      .block_size = 1,
+                      .fragment_count = kSeekFragmentCount,
+                      .min_revision = query.min_revision};
+  std::uint64_t hole_size = 0;
+  for (std::uint64_t offset = 0; offset < local_size;) {
+    request.range = {offset, local_size - offset};
+    const Result<SeekReply> reply = co_await monitor.GetChannel(home).Call(request, deadline);
+    if (!reply.ok()) break;
+    if (request.finds_data) hole_size += reply->offset - offset;
+    if (reply->is_found) request.finds_data = !request.finds_data;
+    offset = reply->offset;
+  }
+  co_return local_size - hole_size;
+}
+
+// The same for all homes. It is `size` if they do not answer.
 std::uint64_t QueryDataSize(ClusterMonitor& monitor, const ClusterView& view, const FileInfo& file,
                             std::uint64_t size) {
-  const TimePoint deadline = monitor.loop().Now() + kSnapshotTimeout;
-  const SizeRequest request{.file = file.id, .min_revision = file.last_truncate.revision};
-  std::vector<Task<Result<SizeReply>>> calls;
+  std::vector<Task<std::uint64_t>> calls;
   for (std::uint32_t index = 0; index < file.layout.stripe_count; ++index) {
     const ServerInfo* server = view.FindServer(file.layout.servers[index]);
     if (server == nullptr) return size;
-    calls.push_back(monitor.GetChannel(*server).Call(request, deadline));
+    calls.push_back(
+        QueryHomeDataSize(monitor, *server, file, file.layout.GetLocalSize(index, size)));
   }
-  std::uint64_t data_size = 0;
-  for (const Result<SizeReply>& reply : monitor.loop().RunTask(WhenAll(std::move(calls)))) {
-    if (!reply.ok() || !reply->data_size) return size;
-    data_size += std::min(*reply->data_size, size - data_size);
-  }
-  return data_size;
+  const std::vector<std::uint64_t> sizes = monitor.loop().RunTask(WhenAll(std::move(calls)));
+  return std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0});
 }
 
 // Refuses a copy that would predictably fail after the seal.

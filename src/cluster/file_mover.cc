@@ -73,6 +73,11 @@ SpaceBalance MeasureBalance(const ClusterSnapshot& snapshot) {
   return balance;
 }
 
+bool IsTransient(const ListedFile& file) {
+  const std::string name = GetBaseName(file.path);
+  return file.path.empty() || IsTemporaryName(name, "") || IsCopyName(name);
+}
+
 bool NeedsMoreDomains(const ClusterView& view, const Layout& layout) {
   return layout.redundancy != Redundancy::kNone &&
          CountFileDomains(view, layout) < CountDomainsIf(view, TakesNewFiles);
@@ -121,11 +126,7 @@ bool FileMover::IsClaimed(FileId file) const {
 }
 
 bool FileMover::IsCandidate(const ListedFile& file) const {
-  // An unlinked file is open, and a temporary one belongs to a running command.
-  if (file.path.empty() || IsTemporaryName(GetBaseName(file.path), "") ||
-      IsCopyName(GetBaseName(file.path))) {
-    return false;
-  }
+  if (IsTransient(file)) return false;
   const std::scoped_lock lock(mutex_);
   if (NeedsMoreDomains(snapshot_->view, file.layout)) return true;
   return balance_.GetMaxDeviation() > target_deviation_ &&

@@ -16,6 +16,8 @@ inline constexpr Duration kFreeingDelay = 2 * kHeartbeatInterval;
 
 // Of the servers that can get new files.
 SpaceBalance MeasureBalance(const ClusterSnapshot& snapshot);
+// Whether `file` is unlinked but open, or the temporary file of a command. Those never move.
+bool IsTransient(const ListedFile& file);
 // Whether a new file would span more failure domains, and this one needs them.
 bool NeedsMoreDomains(const ClusterView& view, const Layout& layout);
 

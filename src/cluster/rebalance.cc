@@ -102,9 +102,9 @@ class Rebalancer {
   }
 
   // Files that are created meanwhile, such as the copies, are left out.
-  Status VisitFiles(bool includes_paths, const std::function<Status(ListedFile&)>& visit) {
+  Status VisitFiles(const std::function<Status(ListedFile&)>& visit) {
     std::optional<FileId> id_limit;
-    for (FileListCursor cursor({.includes_paths = includes_paths}); cursor.has_more();) {
+    for (FileListCursor cursor({.includes_paths = true}); cursor.has_more();) {
       SF_ASSIGN_OR_RETURN(FilePage page,
                           monitor_.CallMeta(cursor.request(), kMigrationCallTimeout));
       id_limit = id_limit.value_or(page.id_limit);
@@ -125,8 +125,9 @@ class Rebalancer {
     report_.mean_fullness = balance.GetMeanFullness();
     report_.max_deviation = balance.GetMaxDeviation();
     report_.narrow_file_count = 0;
-    return VisitFiles(/*includes_paths=*/false, [&](const ListedFile& file) {
-      if (NeedsMoreDomains(snapshot.view, file.layout)) ++report_.narrow_file_count;
+    return VisitFiles([&](const ListedFile& file) {
+      report_.narrow_file_count +=
+          !IsTransient(file) && NeedsMoreDomains(snapshot.view, file.layout);
       return Status();
     });
   }
@@ -136,7 +137,7 @@ class Rebalancer {
     report_.used_paths.clear();
     move_error_ = {};
     std::vector<ListedFile> batch;
-    SF_RETURN_IF_ERROR(VisitFiles(/*includes_paths=*/true, [&](ListedFile& file) {
+    SF_RETURN_IF_ERROR(VisitFiles([&](ListedFile& file) {
       if (mover_.IsCandidate(file)) batch.push_back(std::move(file));
       return batch.size() == kMaxClaimedFileCount ? MoveBatch(std::exchange(batch, {})) : Status();
     }));

@@ -4,6 +4,7 @@
 #include "cluster/drain.h"
 #include "cluster/file_mover.h"
 #include "support/test_cluster.h"
+#include "tools/file_tree.h"
 
 namespace stripeflow::test {
 namespace {
@@ -84,6 +85,18 @@ TEST_F(CopySpaceTest, ShortRunsOfWrittenZerosStayData) {
   ASSERT_TRUE(IsOk(GetValue(client_.Open("/file", kCreate)).Write(0, contents)));
   ASSERT_TRUE(IsOk(cluster_.Run({"cp", "sf:/file", "sf:/copy"})));
   EXPECT_EQ(QueryDataSize("/copy"), kMiB);
+}
+
+TEST_F(CopySpaceTest, ADrainWidensAFileWhoseSizeExceedsTheFreeSpace) {
+  AddServer();
+  const File file = GetValue(client_.Open("/file", kCreate));
+  ASSERT_TRUE(IsOk(file.Write(0, GenerateBytes(kMiB, 1))));
+  ASSERT_TRUE(IsOk(file.Extend(2 * kGiB)));
+  // The file of a killed cp never moves.
+  WriteRecords("/" + MakeTemporaryName(), kMiB, 0, 1);
+  cluster_.Up({"--servers", "4"});
+  EXPECT_TRUE(IsOk(cluster_.Run({"server", "drain", "--id", "2", "--migrate"})));
+  EXPECT_THAT(GetValue(client_.Stat("/file")).servers, ::testing::UnorderedElementsAre(0, 1, 3));
 }
 
 TEST(WideningTest, AFileWithTwoParitiesNeedsFiveDomains) {
