@@ -59,8 +59,8 @@ class ClientState {
 
 class OpenFileState {
  public:
-  // Whether any byte of `range` is in a hole. The range must lie below the size of `file`.
-  static Result<bool> HasHole(const File& file, Extent range);
+  // Returns the first offset of `range` that is in a hole, or else its end.
+  static Result<std::uint64_t> FindHole(const File& file, Extent range);
 
   std::shared_ptr<ClientState> client;
   EngineFilePtr file;

@@ -66,7 +66,7 @@ Result<std::uint64_t> StartAndWait(Start start) {
 }
 
 // Returns `range.end()` if the range has no hole.
-Task<Result<std::uint64_t>> FindHole(IoThread& thread, EngineFilePtr file, Extent range,
+Task<Result<std::uint64_t>> SeekHole(IoThread& thread, EngineFilePtr file, Extent range,
                                      TimePoint deadline) {
   const SeekQuery query{.range = range};
   SF_CO_ASSIGN_OR_RETURN(const std::optional<std::uint64_t> offset,
@@ -76,13 +76,11 @@ Task<Result<std::uint64_t>> FindHole(IoThread& thread, EngineFilePtr file, Exten
 
 }  // namespace
 
-Result<bool> OpenFileState::HasHole(const File& file, Extent range) {
+Result<std::uint64_t> OpenFileState::FindHole(const File& file, Extent range) {
   const auto find_hole = [range](IoThread& thread, EngineFilePtr current, TimePoint deadline) {
-    return FindHole(thread, std::move(current), range, deadline);
+    return SeekHole(thread, std::move(current), range, deadline);
   };
-  SF_ASSIGN_OR_RETURN(const std::uint64_t offset,
-                      StartAndWait([&] { return StartQuery(*file.state_, {}, {}, 0, find_hole); }));
-  return offset < range.end();
+  return StartAndWait([&] { return StartQuery(*file.state_, {}, {}, 0, find_hole); });
 }
 
 std::uint64_t File::id() const { return state_->id; }

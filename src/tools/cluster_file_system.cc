@@ -46,9 +46,9 @@ class ClusterFile final : public FileAccess {
   Status SetAttributes(const AttributeUpdate& update) override {
     return AddPath(metadata_.SetAttributes("", update), display_path_);
   }
-  bool MayHaveHole(std::uint64_t offset, std::uint64_t size) override {
-    const Result<bool> has_hole = internal::OpenFileState::HasHole(file_, {offset, size});
-    return !has_hole.ok() || *has_hole;
+  std::uint64_t FindHole(std::uint64_t offset, std::uint64_t size) override {
+    const auto hole_offset = internal::OpenFileState::FindHole(file_, {offset, size});
+    return hole_offset.ok() ? *hole_offset : offset;
   }
   // An extent is listed in its fragment and in that fragment's parity group.
   std::size_t GetMinHoleSize() const override { return 2 * sizeof(Extent); }

@@ -22,9 +22,11 @@ constexpr std::size_t kCopyBlockSize = 4 * kMiB;
 constexpr std::size_t kBlockConcurrency = 32;
 // The time of a smaller file goes into its metadata calls, so more of them are copied at once.
 constexpr std::size_t kSmallFileSize = kCopyBlockSize * kBlockConcurrency / kMetadataConcurrency;
-// Shorter runs of zeros are written unless the source has holes, because each hole splits an
-// extent.
+// Shorter runs of zeros are written unless they are holes in the source, because each hole splits
+// an extent.
 constexpr std::size_t kMinNewHoleSize = 1 * kMiB;
+// In a block with more holes, all further runs of zeros become holes.
+constexpr int kMaxHoleQueryCount = 8;
 constexpr int kMaxCreationCount = 16;
 
 bool IsZero(ByteView data) {
@@ -32,21 +34,31 @@ bool IsZero(ByteView data) {
          std::memcmp(data.data(), data.data() + 1, data.size() - 1) == 0;
 }
 
-// Returns `data`, which starts at `offset`, without its aligned runs of `hole_size` zeros.
-std::vector<WriteExtent> SplitAtZeros(std::uint64_t offset, ByteView data, std::size_t hole_size) {
-  std::vector<WriteExtent> extents;
-  std::size_t run_start = 0;
-  const auto end_run = [&](std::size_t end) {
-    if (end > run_start)
-      extents.push_back({offset + run_start, data.first(end).subspan(run_start)});
-  };
-  for (std::size_t index = 0; index + hole_size <= data.size(); index += hole_size) {
-    if (!IsZero(data.subspan(index, hole_size))) continue;
-    end_run(index);
-    run_start = index + hole_size;
+// Returns the runs of zeros in `data`, which starts at `offset`, in aligned units of `unit_size`.
+std::vector<Extent> ListZeroRuns(std::uint64_t offset, ByteView data, std::size_t unit_size) {
+  std::vector<Extent> runs;
+  for (std::size_t index = 0; index + unit_size <= data.size(); index += unit_size) {
+    if (!IsZero(data.subspan(index, unit_size))) continue;
+    if (runs.empty() || runs.back().end() != offset + index) runs.push_back({offset + index, 0});
+    runs.back().size += unit_size;
   }
-  end_run(data.size());
-  return extents;
+  return runs;
+}
+
+// Returns those of `zero_runs` that are long, or may have a hole in `source`, which may be null.
+std::vector<Extent> SelectHoles(const std::vector<Extent>& zero_runs, FileAccess* source) {
+  std::vector<Extent> holes;
+  std::uint64_t hole_offset = source != nullptr ? 0 : kMaxFileSize;
+  int query_count = 0;
+  for (const Extent& run : zero_runs) {
+    if (run.size < kMinNewHoleSize) {
+      if (hole_offset <= run.offset && query_count++ < kMaxHoleQueryCount)
+        hole_offset = source->FindHole(run.offset, zero_runs.back().end() - run.offset);
+      if (hole_offset >= run.end()) continue;
+    }
+    holes.push_back(run);
+  }
+  return holes;
 }
 
 Result<std::unique_ptr<FileAccess>> OpenSource(const FileCopy& copy, const CopyOptions& options) {
@@ -117,14 +129,16 @@ class ReplacementFile {
 
   // Thread-safe. With `source`, from which `data` was read, it keeps the holes of that file.
   Status WriteSparsely(FileAccess* source, std::uint64_t offset, ByteView data) {
-    std::vector<WriteExtent> extents = SplitAtZeros(offset, data, kMinNewHoleSize);
-    if (source != nullptr && !extents.empty()) {
-      const std::size_t hole_size = std::max(source->GetMinHoleSize(), file_->GetMinHoleSize());
-      std::vector<WriteExtent> nonzero_extents = SplitAtZeros(offset, data, hole_size);
-      if (client::GetTotalSize(nonzero_extents) < client::GetTotalSize(extents) &&
-          source->MayHaveHole(offset, data.size())) {
-        extents = std::move(nonzero_extents);
-      }
+    const std::size_t unit_size = std::max(
+        source != nullptr ? source->GetMinHoleSize() : kMinNewHoleSize, file_->GetMinHoleSize());
+    std::vector<Extent> holes = SelectHoles(ListZeroRuns(offset, data, unit_size), source);
+    holes.push_back({offset + data.size(), 0});
+    std::vector<WriteExtent> extents;
+    std::uint64_t start = offset;
+    for (const Extent& hole : holes) {
+      if (hole.offset > start)
+        extents.push_back({start, data.subspan(start - offset, hole.offset - start)});
+      start = hole.end();
     }
     if (extents.empty()) return {};
     written_size_ += client::GetTotalSize(extents);

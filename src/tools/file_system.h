@@ -39,8 +39,8 @@ class FileAccess {
   virtual Status SetAttributes(const AttributeUpdate& update) = 0;
   // Returns false only if the range is known to be a hole.
   virtual bool MayHaveData(std::uint64_t /*offset*/, std::uint64_t /*size*/) { return true; }
-  // Returns false only if the range is known to have no hole.
-  virtual bool MayHaveHole(std::uint64_t offset, std::uint64_t size) = 0;
+  // Returns the first offset in the range that may be in a hole, or one at or past its end.
+  virtual std::uint64_t FindHole(std::uint64_t offset, std::uint64_t size) = 0;
   // The size of the shortest aligned hole that saves space.
   virtual std::size_t GetMinHoleSize() const = 0;
   // Evicts the file's clean pages from this host's cache.

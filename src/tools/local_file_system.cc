@@ -181,9 +181,8 @@ class LocalFile final : public FileAccess {
     if (data_offset < 0) return errno != ENXIO;
     return static_cast<std::uint64_t>(data_offset) < offset + size;
   }
-  bool MayHaveHole(std::uint64_t offset, std::uint64_t size) override {
-    const off_t hole_offset = ::lseek(file_.get(), offset, SEEK_HOLE);
-    return hole_offset < 0 || static_cast<std::uint64_t>(hole_offset) < offset + size;
+  std::uint64_t FindHole(std::uint64_t offset, std::uint64_t /*size*/) override {
+    return std::max<off_t>(::lseek(file_.get(), offset, SEEK_HOLE), offset);
   }
   std::size_t GetMinHoleSize() const override { return 4 * kKiB; }
   void DropCache() override { ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }

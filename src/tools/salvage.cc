@@ -46,8 +46,8 @@ class SalvagedFile final : public FileAccess {
   Status SetAttributes(const AttributeUpdate& update) override {
     return file_->SetAttributes(update);
   }
-  bool MayHaveHole(std::uint64_t offset, std::uint64_t size) override {
-    return file_->MayHaveHole(offset, size);
+  std::uint64_t FindHole(std::uint64_t offset, std::uint64_t size) override {
+    return file_->FindHole(offset, size);
   }
   std::size_t GetMinHoleSize() const override { return file_->GetMinHoleSize(); }
 

@@ -79,12 +79,14 @@ TEST_F(CopySpaceTest, HolesSurviveARoundTripThroughALocalFile) {
   EXPECT_TRUE(ReadFile("/copy") == contents);
 }
 
-TEST_F(CopySpaceTest, ShortRunsOfWrittenZerosStayData) {
+TEST_F(CopySpaceTest, ShortRunsOfWrittenZerosStayDataBesideAHole) {
   ByteVector contents = GenerateBytes(kMiB, 1);
   std::fill_n(contents.begin() + 1000, 100 * kKiB, std::byte{0});
-  ASSERT_TRUE(IsOk(GetValue(client_.Open("/file", kCreate)).Write(0, contents)));
+  const File file = GetValue(client_.Open("/file", kCreate));
+  for (const std::uint64_t offset : {std::uint64_t{0}, kMiB + 4 * kKiB})
+    ASSERT_TRUE(IsOk(file.Write(offset, contents)));
   ASSERT_TRUE(IsOk(cluster_.Run({"cp", "sf:/file", "sf:/copy"})));
-  EXPECT_EQ(QueryDataSize("/copy"), kMiB);
+  EXPECT_EQ(QueryDataSize("/copy"), 2 * kMiB);
 }
 
 TEST_F(CopySpaceTest, ADrainWidensAFileWhoseSizeExceedsTheFreeSpace) {
