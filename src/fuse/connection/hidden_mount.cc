@@ -21,8 +21,6 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr int kRetryIntervalMs = 1000;
-constexpr int kTokenPollIntervalMs = 50;
 // In the thread's descriptor table. Both are /dev/null at first.
 constexpr int kDirectoryDescriptor = 0;
 constexpr int kNullDescriptor = 1;
@@ -94,6 +92,8 @@ void HiddenMount::EndStart() {
 }
 
 void HiddenMount::KeepOpenUntilUnmount(int root_descriptor, std::shared_ptr<const void> token) {
+  constexpr int kRetryIntervalMs = 1000;
+  constexpr int kTokenPollIntervalMs = 50;
   const FileDescriptor mount_table(::open("/proc/self/mountinfo", O_RDONLY));
   std::array<pollfd, 2> events = {{{stop_event_.get(), POLLIN}, {mount_table.get(), POLLPRI}}};
   bool is_open = false;
