@@ -61,6 +61,7 @@ void MappedPages::RecordRead(std::uint64_t offset, MutableByteView pages, std::u
   if (!registration_) registration_ = registry.RegisterMount();
   EvictCopies(pages.size());
   node_.page_copies.RecordRead(offset, pages);
+  fence_.RecordRead({offset, pages.size()});
   if (size != 0 && size < pages.size()) copied_end_ = 0;  // The last page is new.
   copied_end_ = std::max(copied_end_, std::min(offset + size, node_.backing.kernel_size().size()));
   for (const auto& update : updates_) {

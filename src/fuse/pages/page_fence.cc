@@ -41,8 +41,7 @@ void PageFence::RecordWriteBack(Extent extent) {
       if (write.changed_offsets.contains(offset))
         node_.RecordStoreFailure(MakeReplacedStoreError(offset));
     }
-    const auto overlaps = [offset](Extent other) { return DoOverlap({offset, kPageSize}, other); };
-    const bool has_hash = !absent_homes_.empty() && std::ranges::none_of(changes_, overlaps);
+    const bool has_hash = !absent_homes_.empty() && !IsBeingChanged({offset, kPageSize});
     waiting_pages_[offset] =
         has_hash ? std::optional(node_.page_copies.GetHash(offset)) : std::nullopt;
   }
@@ -50,12 +49,23 @@ void PageFence::RecordWriteBack(Extent extent) {
 }
 
 void PageFence::RecordUpdate(const std::vector<WriteExtent>& changes) {
+  if (node_.kernel_size.has_active_write()) return;
   for (LateWrite& write : late_writes_) {
     for (const WriteExtent& change : changes) {
-      if (DoOverlap(write.extent, {change.offset, change.data.size()}))
-        write.changed_offsets.insert(change.offset - change.offset % kPageSize);
+      const Extent extent{change.offset, change.data.size()};
+      if (DoOverlap(write.extent, extent) && !IsBeingChanged(extent))
+        write.changed_offsets.insert(RoundToPages(extent).offset);
     }
   }
+}
+
+void PageFence::RecordRead(Extent extent) {
+  for (auto& [late_extent, offsets] : late_writes_)
+    offsets.erase(offsets.lower_bound(extent.offset), offsets.lower_bound(extent.end()));
+}
+
+bool PageFence::IsBeingChanged(Extent extent) const {
+  return std::ranges::any_of(changes_, [extent](Extent other) { return DoOverlap(extent, other); });
 }
 
 void PageFence::RecordChange(Extent extent) {

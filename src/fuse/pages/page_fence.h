@@ -42,7 +42,10 @@ class PageFence {
       late_writes_.erase(entry);
     });
   }
+  // It ignores the pages whose change a known write can explain.
   void RecordUpdate(const std::vector<WriteExtent>& changes);
+  // The new pages of `extent` have such a write before their first store.
+  void RecordRead(Extent extent);
 
  private:
   struct LateWrite {
@@ -52,6 +55,7 @@ class PageFence {
   // By offset: the hash of the page in the file, or nullopt if a known write may have changed it.
   using PageHashes = std::map<std::uint64_t, std::optional<std::uint64_t>>;
 
+  bool IsBeingChanged(Extent extent) const;
   Task<> RunBatches();
   Task<Status> FenceBatch();
   Task<Status> SecurePages(Extent extent, bool verifies, bool rewrites);
