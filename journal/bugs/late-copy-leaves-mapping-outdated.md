@@ -10,6 +10,12 @@
 The notice alone would have turned that `EIO` into a silent loss, since its update [replaces stores of a byte's old value](late-write-replaces-mapped-stores.md). So the top bit of its id marks it,
 and the mount reports `EIO` once if it changes a dirty page. Release 0.5.0 only echoes the id, so the format is unchanged.
 
+A returning server sends such notices for the successful writes of its absence too. The first version therefore gave `EIO` on four pages in 400 s of recorded load, three of them without a failed write.
+It now ignores changes that another notice explains, and pages that have been read since.
+
+**The same kind.** The client of a truncate sends its notices, so one that failed after the commit left mappings with the removed bytes if the file grew again before the mount's next poll. This was found by reading.
+A server now sends them itself if no announcement follows the truncate within 1 to 2 s.
+
 **Cost.** A mount writes the pages of such a notice back at once. A live write whose copy is listed before its location arrives can give that `EIO` too, as it could before.
 
-**Test.** `LateCopyTest.AMappingShowsTheCopyAfterAListing`.
+**Test.** `LateCopyTest.AMappingShowsTheCopyAfterAListing` and `SizeWatchTest.APageWatcherLearnsOfATruncateThatItsClientDoesNotAnnounce`.

@@ -89,6 +89,20 @@ DataPath::~DataPath() {
   if (set_data_path_) set_data_path_(nullptr);
 }
 
+void DataPath::NoteFileEvent(FileId file, const FileState& update) {
+  changes_.RecordChange(file);
+  if (update.is_deleted) return;
+  changes_.RevokeLeases(file);
+  redundancy_.NoteTruncate(file);
+  for (const Truncate& truncate : update.truncates) {
+    // See AnnounceTruncate for the servers that get the announcement.
+    const auto boundary =
+        std::ranges::find(truncate.boundaries, context_.server_id, &TruncateBoundary::server);
+    if (boundary - truncate.boundaries.begin() <= membership_.view().settings.parity_count)
+      size_watches_.ExpectAnnouncement(file, truncate.revision, truncate.size);
+  }
+}
+
 Task<Status> DataPath::WaitUntilPublished(TimePoint deadline) {
   return publisher_.WaitUntilPublished(deadline);
 }

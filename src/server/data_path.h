@@ -33,12 +33,7 @@ class DataPath final : private RedundancyHost {
   ~DataPath() override;
 
   void UpdatePeers(const ClusterView& view) { redundancy_.UpdatePeers(view); }
-  void NoteFileEvent(FileId file, bool is_truncate) {
-    changes_.RecordChange(file);
-    if (!is_truncate) return;
-    changes_.RevokeLeases(file);
-    redundancy_.NoteTruncate(file);
-  }
+  void NoteFileEvent(FileId file, const FileState& update);
   void PrepareShutdown() { redundancy_.PrepareShutdown(); }
   bool IsCaughtUp() const { return redundancy_.IsCaughtUp(); }
   bool LacksSpaceForCatchUp() const { return redundancy_.LacksSpaceForCatchUp(); }

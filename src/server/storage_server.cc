@@ -184,8 +184,8 @@ class StorageServer::Implementation {
         .retained_ids = registration.view.retained_ids,
         .lease_duration = registration.view.settings.GetLeaseDuration()};
     if (!options_.IsActing()) event_options.max_tombstone_count = 2 * options_.scan_page_size;
-    events_.emplace(*meta_, store_, event_options, [this](FileId file, bool is_truncate) {
-      if (data_path_) data_path_->NoteFileEvent(file, is_truncate);
+    events_.emplace(*meta_, store_, event_options, [this](FileId file, const FileState& update) {
+      if (data_path_) data_path_->NoteFileEvent(file, update);
     });
     membership_.emplace(*meta_, store_, *events_, snapshots_ ? &*snapshots_ : nullptr, options_,
                         registration, [this](const ClusterView& view) { HandleView(view); });

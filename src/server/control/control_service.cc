@@ -181,6 +181,7 @@ Task<Result<WriteAck>> ControlService::CommitMarks(CommitRequest& request,
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
                                                           std::uint64_t session_id) {
   SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.revision));
+  context_.size_watches.RecordAnnouncement(request.file, request.revision);
   // After a restore of etcd, only the disks have the truncate, and without parity none is scanned.
   if (context_.membership.view().settings.redundancy == Redundancy::kNone)
     SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilPublished());

@@ -70,6 +70,12 @@ void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t wr
   }
 }
 
+void SizeWatchTable::ExpectAnnouncement(FileId file, Revision revision, std::uint64_t size) {
+  const auto watch = page_watches_.lower_bound({file, 0});
+  if (watch != page_watches_.end() && watch->first.first == file)
+    unannounced_truncates_[{file, revision}] = {size, loop_.Now() + kNoticeTimeout};
+}
+
 void SizeWatchTable::SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
                                 std::optional<Extent> pages, bool is_late_write) {
   const std::uint64_t id = ++last_notice_id_ | (is_late_write ? SizeNotice::kLateWriteBit : 0);
@@ -148,6 +154,11 @@ SizeWatchTable::NoticeList SizeWatchTable::ListPendingNotices(
 
 void SizeWatchTable::RemoveExpiredEntries() {
   const TimePoint now = loop_.Now();
+  std::erase_if(unannounced_truncates_, [&](const auto& entry) {
+    if (now < entry.second.deadline) return false;
+    SendPageNotices(entry.first.first, {.offset = entry.second.size}, /*writer_session_id=*/0);
+    return true;
+  });
   for (WatchMap* watches : {&watches_, &page_watches_}) {
     std::erase_if(*watches, [now](const auto& entry) { return entry.second.expiry <= now; });
   }
@@ -155,7 +166,9 @@ void SizeWatchTable::RemoveExpiredEntries() {
     std::erase_if(notices, [now](const auto& notice) { return notice->deadline <= now; });
   }
   std::erase_if(notices_, [](const auto& entry) { return entry.second.empty(); });
-  if (watches_.empty() && page_watches_.empty() && notices_.empty()) return;
+  if (watches_.empty() && page_watches_.empty() && notices_.empty() &&
+      unannounced_truncates_.empty())
+    return;
   removal_timer_.StartAfter(kWatchLifetime / 2, [this] { RemoveExpiredEntries(); });
 }
 

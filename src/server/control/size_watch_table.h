@@ -40,6 +40,12 @@ class SizeWatchTable {
   // The same for changed bytes. `range` is as in SizeNotice.
   void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id,
                        bool is_late_write = false);
+  // Call it once a truncate is applied. Its client may have failed, so the page watchers get their
+  // notice anyway, unless RecordAnnouncement follows within kNoticeTimeout.
+  void ExpectAnnouncement(FileId file, Revision revision, std::uint64_t size);
+  void RecordAnnouncement(FileId file, Revision revision) {
+    unannounced_truncates_.erase({file, revision});
+  }
   // Whether a change must not return to its caller before WaitForWatchers.
   bool HasPendingNotices(FileId file, std::uint64_t writer_session_id) const {
     return HasUnknownWatches() || changes_.GetSizeLeaseExpiry(file) > loop_.Now() ||
@@ -61,6 +67,10 @@ class SizeWatchTable {
     TimePoint deadline;
     Condition ended;
   };
+  struct UnannouncedTruncate {
+    std::uint64_t size = 0;
+    TimePoint deadline;
+  };
   using WatchMap = std::map<std::pair<FileId, std::uint64_t>, Watch>;  // By file and session id.
   using NoticeList = std::vector<std::shared_ptr<Notice>>;
 
@@ -80,6 +90,7 @@ class SizeWatchTable {
   TimePoint unknown_watch_expiry_;
   WatchMap watches_;
   WatchMap page_watches_;
+  std::map<std::pair<FileId, Revision>, UnannouncedTruncate> unannounced_truncates_;
   PageWatchHandler page_watch_handler_;
   std::unordered_map<FileId, NoticeList> notices_;
   std::uint64_t last_notice_id_ = 0;

@@ -14,7 +14,7 @@ constexpr Duration kRetryDelay = 500ms;
 }  // namespace
 
 FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, const Options& options,
-                                   Function<void(FileId, bool is_truncate)> on_event)
+                                   Function<void(FileId, const FileState& update)> on_event)
     : meta_(meta),
       store_(store),
       server_id_(options.server_id),
@@ -179,7 +179,7 @@ Task<Status> FileEventApplier::ApplyEvent(FileEvent event) {
     status = co_await store_.ApplyWithoutLogging(record);
   }
   if (status.code() == ESTALE) co_return Status();
-  if (status.ok()) on_event_(event.file, is_truncate);
+  if (status.ok()) on_event_(event.file, record.update);
   if (status.ok() && !is_truncate && tombstones_) tombstones_->NoteDeletion(event.file);
   co_return status;
 }

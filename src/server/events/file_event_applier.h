@@ -29,7 +29,7 @@ class FileEventApplier {
 
   // `on_event` runs after a truncate or deletion has committed.
   FileEventApplier(MetaClient& meta, Store& store, const Options& options,
-                   Function<void(FileId, bool is_truncate)> on_event);
+                   Function<void(FileId, const FileState& update)> on_event);
 
   // The events up to this revision are visible.
   Revision applied_revision() const { return applied_revision_; }
@@ -85,7 +85,7 @@ class FileEventApplier {
   std::uint64_t unlogged_count_ = 0;
   bool has_missed_deletions_;
   std::optional<TombstoneCollector> tombstones_;
-  Function<void(FileId, bool is_truncate)> on_event_;
+  Function<void(FileId, const FileState& update)> on_event_;
   // A pass serves the requests that were made before it started.
   std::uint64_t request_count_ = 0;
   std::uint64_t served_count_ = 0;

@@ -87,6 +87,26 @@ TEST_F(SizeWatchTest, ATruncateWaitsForTheWatcher) {
   ExpectToWaitForWatcher(client_.Call(AnnounceTruncateRequest{file_, revision}));
 }
 
+TEST_F(SizeWatchTest, APageWatcherLearnsOfATruncateThatItsClientDoesNotAnnounce) {
+  const auto renew_watch_for = [&](Duration time) {
+    for (const TimePoint end = simulator_.Now() + time; simulator_.Now() < end;) {
+      stream_->Send(WatchPages{file_});
+      simulator_.RunFor(200ms);
+    }
+  };
+  renew_watch_for(200ms);
+  TruncateFile(7);
+  const Revision revision = Run(client_.Call(SizeRequest{file_}))->truncate_revision;
+  ASSERT_TRUE(Run(watcher_->Call(AnnounceTruncateRequest{file_, revision, 7})).ok());
+  renew_watch_for(3 * kNoticeTimeout);
+  ASSERT_FALSE(stream_->has_frame());
+  TruncateFile(5);
+  renew_watch_for(3 * kNoticeTimeout);
+  ASSERT_TRUE(stream_->has_frame());
+  EXPECT_EQ(Run(stream_->Receive<SizeNotice>())->pages, (Extent{5, 0}));
+  EXPECT_FALSE(stream_->has_frame());
+}
+
 TEST_F(SizeWatchTest, AnOverwriteAndTheWatchersOwnExtensionKeepTheWatch) {
   EXPECT_TRUE(Run(WriteWithMark(client_, 9)).ok());
   EXPECT_TRUE(Run(WriteWithMark(*watcher_, 10)).ok());
