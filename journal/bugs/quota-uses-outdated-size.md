@@ -1,6 +1,6 @@
 # Quotas were checked against outdated sizes and owners
 
-**Found by** model-run tests of names and of real programs, without any fault. The last two rows came from their reading of the code.
+**Found by** model-run tests of names and of real programs, without any fault. The last row came from their reading of the code.
 
 | Effect | Cause | Fix |
 |---|---|---|
@@ -9,12 +9,14 @@
 | One of two hosts that opened a new name with `O_CREAT` got `EDQUOT`. | The count included the other host's file. | After `EDQUOT`, an existing name gives `EEXIST`. |
 | A removed file counted just after its last `close`. | A count waited for a release only if it saw the removed file for the first time. | If the last count had removed files, one that must be current starts 250 ms later. |
 | Ranks whose writes to a shared file waited for a refresh were each charged its whole growth. | The refresh forgot the charged end. | It stays until the write that raised it has ended. |
-| A new mount took the usage for 0 if the first count was slow. | It had limits, but no count. | It waits for one. |
 
 **Other option,** not built: to lower the known size when a write's reply shows a newer truncate. The first write after each truncate would then still raise the size without a check.
 
-**Cost.** One lookup in 3 s for each file of a limited owner that is being written. While no metadata service answers, such a file's overwrites wait for 2 s of every 5, as its growth already did.
+**Cost.** One lookup in 3 s for each file of a limited owner that is being written. If no metadata service answers, one write waits 2 s. After another host's truncate, one write to the file also does so for a silent server.
 
-**What remains.** The kernel reports the last `close` only after it has returned, so a release that takes over 250 ms can still count.
+**What failed.** A second model-run test found two regressions in the first version. Each file waited for each of its checks, also after its own truncate, so overwrites of four files took 2 s each during a fault.
+A new mount also waited for the owner's first count, which took 73 s beside a dead server. That wait was removed.
 
-**Test.** `SiteTest.AWriterLearnsOfAnotherMountsTruncateAndChangeOfTheGroup` and the two tests after it, `QuotaTableTest`, and `UsageCounterTest.ARemovedFileCountsOnlyIfItStaysOpen`.
+**What remains.** The kernel reports the last `close` only after it has returned, so a release that takes over 250 ms can still count. Until its first count has ended, a new mount takes the usage for 0.
+
+**Test.** `SiteTest.AWriterLearnsOfAnotherMountsTruncateAndChangeOfTheGroup` and the three tests after it, `QuotaTableTest`, and `UsageCounterTest.ARemovedFileCountsOnlyIfItStaysOpen`.

@@ -156,6 +156,24 @@ TEST_F(SiteTest, AWriterLearnsOfAnotherMountsTruncateAndChangeOfTheGroup) {
   EXPECT_EQ(TryWriteAt(moved, 2 * kKiB, "x"), EDQUOT);
 }
 
+TEST_F(SiteTest, OverwritesOfALimitedOwnerWaitOnceForTheMetadataService) {
+  ChangeQuota({"set", "--user", "0", "--bytes", "10MiB"});
+  std::vector<FileDescriptor> files;
+  while (files.size() < 60) {
+    files.push_back(OpenFile(GetPath(std::to_string(files.size())), O_WRONLY | O_CREAT));
+    WriteAt(files.back(), 0, "old");
+  }
+  std::this_thread::sleep_for(3100ms);
+  cluster().Pause(Meta(0));
+  // A wait for each file would take twice the timeout.
+  auto overwrites = std::async([&] {
+    for (const FileDescriptor& file : files) WriteAt(file, 0, "new");
+  });
+  EXPECT_EQ(overwrites.wait_for(60s), std::future_status::ready);
+  cluster().Resume(Meta(0));
+  overwrites.get();
+}
+
 TEST_F(SiteTest, TheGrowthOfASharedFileDuringACountIsChargedOnce) {
   ChangeQuota({"set", "--user", "0", "--bytes", "10MiB"});
   OpenFile(GetSecondPath("file"), O_WRONLY | O_CREAT);

@@ -70,9 +70,7 @@ Result<QuotaReservation> QuotaTable::TryCharge(const QuotaCharge& charge) {
     increases.emplace_back(owner, increase);
     if (account.limits == QuotaAmount()) continue;
     const QuotaAmount estimate = account.GetEstimate();
-    const bool lacks_count = account.count_time == TimePoint::min() && increase != QuotaAmount();
-    if (refusal.code() == EDQUOT || (!lacks_count && !Exceeds(estimate, increase, account.limits)))
-      continue;
+    if (refusal.code() == EDQUOT || !Exceeds(estimate, increase, account.limits)) continue;
     refusal = MakeError(Exceeds(account.usage, increase, account.limits) ? EDQUOT : EAGAIN,
                         "{}={} has {} bytes and {} files, and its quota is {} bytes and {} files",
                         owner.GetIdName(), owner.id, estimate.byte_count, estimate.file_count,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -51,8 +52,7 @@ class QuotaReservation {
 class QuotaTable {
  public:
   // If an estimate would exceed a limit, it has no effect on any owner. It then returns EDQUOT if a
-  // last count alone does too, and otherwise EAGAIN. It also returns EAGAIN for a limited owner
-  // without a count.
+  // last count alone does too, and otherwise EAGAIN.
   Result<QuotaReservation> TryCharge(const QuotaCharge& charge);
   // The earliest time at which the last refresh of one of `owners` ended, even with an error. Empty
   // until one has succeeded for each.
@@ -66,6 +66,8 @@ class QuotaTable {
   GetQuotaRequest BeginRefresh(const QuotaOwners& owners, TimePoint start_time);
   // With `is_exact`, the count in `quota` began after `start_time`.
   void EndRefresh(const OwnerQuota& quota, TimePoint start_time, bool is_exact);
+  // Whether the lookup of the last RecordCheck of any file has timed out.
+  std::atomic<bool>& is_lookup_stalled() { return is_lookup_stalled_; }
 
  private:
   friend class QuotaReservation;
@@ -98,6 +100,7 @@ class QuotaTable {
 
   void Release(QuotaOwner owner, const QuotaAmount& amount);
 
+  std::atomic<bool> is_lookup_stalled_ = false;
   std::mutex mutex_;
   std::map<QuotaOwner, Account> accounts_;
 };

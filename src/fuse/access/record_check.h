@@ -12,12 +12,14 @@ namespace stripeflow::mount {
 // only writes of another mount's chown or truncate. So it reads the file's record again from time
 // to time: see fuse/operations/quota_operations.cc.
 struct RecordCheck {
-  explicit RecordCheck(EventLoop& loop) : time(loop.Now()), ended(loop) {}
+  RecordCheck(EventLoop& loop, Revision known_revision)
+      : time(loop.Now()), truncate_revision(known_revision), ended(loop) {}
 
   // Of the first open for writing, of the start of a running check, or of the end of the last.
   TimePoint time;
   bool is_running = false;
-  Revision truncate_revision = 0;  // The known size reflects the truncates up to it.
+  bool has_failed = false;     // The last one that has ended.
+  Revision truncate_revision;  // The known size reflects the truncates up to it.
   Condition ended;
 };
 

@@ -315,6 +315,7 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
   SF_CO_RETURN_IF_ERROR(co_await ChangeSize(shard, request, *node, handle_id,
                                             &ClientEngine::Truncate, size, request.caller().uid));
   node->last_known_size = size;
+  RecordOwnTruncate(shard, *node);
   if (size == 0) node->write_behind.failure_marker().Cancel();
   if (!node->backing.NeedsSizeUpdates()) co_return Status();
   const Promise<Status> done = shard.RunDetached(TruncateBackingFile(shard, node, size));

@@ -4,6 +4,7 @@
 
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
+#include "client/call.h"
 #include "fuse/callers/caller.h"
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
@@ -83,7 +84,9 @@ Handle& OpenHandle(Shard& shard, pid_t thread_id, const std::shared_ptr<FileNode
     node->kernel_size.RecordAppender(thread_id, /*is_synchronous=*/true);
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   if (handle.can_write() && !shard.record_checks().contains(node->id))
-    shard.record_checks().emplace(node->id, std::make_shared<RecordCheck>(shard.loop()));
+    shard.record_checks().emplace(
+        node->id,
+        std::make_shared<RecordCheck>(shard.loop(), node->file->known_size.truncate_revision));
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.
   if (node->open_count > 1) {

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "base/scope_exit.h"
+#include "client/call.h"
 #include "fuse/mount.h"
 #include "meta_client/quota_query.h"
 
@@ -70,29 +70,35 @@ Task<Status> RefreshQuotasIfDue(Shard& shard, const QuotaOwners& owners) {
   co_return Status();
 }
 
-Task<Status> CheckRecord(Shard& shard, std::shared_ptr<FileNode> node,
-                         std::shared_ptr<RecordCheck> state) {
-  RecordCheck& check = *state;
-  const ScopeExit end_check([&] {
-    check.is_running = false;
-    check.time = shard.loop().Now();
-    check.ended.NotifyAll();
-  });
-  const LookupRequest lookup{.path = {.base = node->id}};
-  const TimePoint deadline = check.time + kRefreshTimeout;
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().meta().Call(lookup, deadline));
-  SF_CO_RETURN_IF_ERROR(shard.files().Update(info));
-  const QuotaOwners owners = ListFileOwners(*node);
+Task<Status> ReadRecord(Shard& shard, FileNode& node, RecordCheck& check) {
+  const LookupRequest lookup{.path = {.base = node.id}};
+  const Result<FileInfo> info =
+      co_await shard.link().meta().Call(lookup, check.time + kRefreshTimeout);
+  shard.mount().quotas().is_lookup_stalled() = info.status().code() == ETIMEDOUT;
+  SF_CO_RETURN_IF_ERROR(info);
+  SF_CO_RETURN_IF_ERROR(shard.files().Update(*info));
+  const QuotaOwners owners = ListFileOwners(node);
   SF_CO_RETURN_IF_ERROR(co_await RefreshQuotasIfDue(shard, owners));
-  if (info.last_truncate.revision == check.truncate_revision ||
+  if (info->last_truncate.revision <= check.truncate_revision ||
       shard.mount().quotas().SelectLimited(owners).empty())
     co_return Status();
-  SF_CO_RETURN_IF_ERROR(co_await node->QuerySize(shard.loop().Now() + kRefreshTimeout));
-  check.truncate_revision = info.last_truncate.revision;
+  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.loop().Now() + kRefreshTimeout));
+  check.truncate_revision = std::max(check.truncate_revision, info->last_truncate.revision);
   co_return Status();
 }
 
-// Only the calls of limited owners wait for the check. If it fails, the known values stay in force.
+Task<Status> CheckRecord(Shard& shard, std::shared_ptr<FileNode> node,
+                         std::shared_ptr<RecordCheck> check) {
+  const Status status = co_await ReadRecord(shard, *node, *check);
+  check->has_failed = !status.ok();
+  check->is_running = false;
+  check->time = shard.loop().Now();
+  check->ended.NotifyAll();
+  co_return status;
+}
+
+// Only the calls of limited owners wait for the check. If it fails, the known values stay in force,
+// and no call waits again until a check has succeeded.
 Task<> CheckRecordIfDue(Shard& shard, FileNode& node) {
   const auto entry = shard.record_checks().find(node.id);
   // A call by path has just looked the file up.
@@ -107,7 +113,9 @@ Task<> CheckRecordIfDue(Shard& shard, FileNode& node) {
     check.time = now;
     shard.RunDetached(CheckRecord(shard, shard.files().Find(node.id), state));
   }
-  if (is_limited && check.is_running) co_await check.ended.WaitUntil(check.time + kRefreshTimeout);
+  const bool may_stall = check.has_failed || shard.mount().quotas().is_lookup_stalled();
+  if (is_limited && check.is_running && !may_stall)
+    co_await check.ended.WaitUntil(check.time + kRefreshTimeout);
 }
 
 // `node` is null for an additional file. Otherwise it supplies the owners and the known size.
@@ -178,6 +186,12 @@ Task<Result<QuotaReservation>> ChargeAppend(Shard& shard, FileNode& node, std::u
   co_await CheckRecordIfDue(shard, node);
   QuotaCharge charge{.file = node.id, .end_offset = size, .is_append = true};
   co_return co_await ChargeOwners(shard, &node, std::move(charge));
+}
+
+void RecordOwnTruncate(Shard& shard, const FileNode& node) {
+  const auto entry = shard.record_checks().find(node.id);
+  if (entry != shard.record_checks().end())
+    entry->second->truncate_revision = node.file->known_size.truncate_revision;
 }
 
 Task<Result<QuotaReservation>> ChargeNewOwners(Shard& shard, const fuse_ctx& caller,

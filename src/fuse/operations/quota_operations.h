@@ -16,6 +16,8 @@ Task<Result<QuotaReservation>> ChargeNewFile(Shard& shard, const CreateRequest& 
 // Await it on the node's shard, before a call that raises the size to at least `end_offset`.
 Task<Result<QuotaReservation>> ChargeSize(Shard& shard, FileNode& node, std::uint64_t end_offset);
 Task<Result<QuotaReservation>> ChargeAppend(Shard& shard, FileNode& node, std::uint64_t size);
+// Call it once the node's known size is that of this mount's truncate.
+void RecordOwnTruncate(Shard& shard, const FileNode& node);
 // Await it on the file's shard, before `update`, which may give the file to another owner.
 Task<Result<QuotaReservation>> ChargeNewOwners(Shard& shard, const fuse_ctx& caller,
                                                const SetAttributesRequest& update);

@@ -27,13 +27,5 @@ TEST(QuotaTableTest, UnfinishedWritesShareTheGrowthOfAFileAcrossRefreshes) {
   EXPECT_EQ(table.TryCharge(MakeCharge(101)).status().code(), EAGAIN);
 }
 
-TEST(QuotaTableTest, ALimitedOwnerNeedsACount) {
-  QuotaTable table;
-  table.EndRefresh({.owner = kUser, .limits = kLimits}, TimePoint(), /*is_exact=*/false);
-  EXPECT_EQ(table.TryCharge(MakeCharge(1)).status().code(), EAGAIN);
-  Refresh(table, TimePoint() + 1s);
-  EXPECT_TRUE(table.TryCharge(MakeCharge(1)).ok());
-}
-
 }  // namespace
 }  // namespace stripeflow::mount
