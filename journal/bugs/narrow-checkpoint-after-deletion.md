@@ -12,7 +12,9 @@ before they had seen the deletion, and left them out.
 
 **Cost.** Servers that fill unevenly only in the last 10% get no relief.
 
-**Open.** On unequal disks the shortage is real until the deletion, and is withdrawn only after a server has applied it. A file that is created before
-then still leaves the small servers out.
+**Second cause.** On unequal disks, or after servers were added, the shortage is real until the deletion, and is withdrawn only after a server has applied it. A file that was created before
+then still left those servers out. Such a create now waits for up to 4 s (`ShortageWait`). Ignoring the shortage after any deletion was rejected: steady deletions would have disabled it.
 
-**Tests.** `GrowthTest.AFullServerGetsNewFilesIfItsPeersAreFullToo`; `UnequalDisksTest`, with an expected failure.
+**Its cost.** One more read from etcd for each create during a shortage. The wait is missed within 30 s of one that did not help, and if the short servers happen to be last in the deleted layout.
+
+**Tests.** `GrowthTest.AFullServerGetsNewFilesIfItsPeersAreFullToo`; `UnequalDisksTest`; `ShortageTest`.

@@ -78,6 +78,63 @@ TEST(GrowthTest, FileThatReplacesADeletedOneGetsAllServers) {
   }
 }
 
+class ShortageTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kOldCount = 8;
+  static constexpr std::uint32_t kAddedCount = 3;
+
+  // The old servers are short of space, and hold "/file" and 40 empty files.
+  ShortageTest() {
+    for (int index = 0; index < 40; ++index) scenario_.CreateFile(fmt::format("/old-{}", index));
+    TrackedFile& file = scenario_.CreateFile();
+    for (; GetFillFraction(scenario_) < 0.9 && !HasFailure(); size_ += 256 * kKiB)
+      scenario_.Write(file, {size_, 256 * kKiB});
+    for (std::uint32_t count = 0; count < kAddedCount; ++count) scenario_.AddServer();
+    scenario_.RunUntilHealthy();
+    scenario_.RunFor(10s);
+  }
+
+  void RemoveFile(const std::string& name) {
+    SF_EXPECT_OK(scenario_.Run(scenario_.client(1).Move(name, kNoName, kLongTimeout)));
+  }
+  // Returns whether that took a second or more.
+  bool CreateNarrowFile(const std::string& name) {
+    const auto create_file = [&] {
+      EXPECT_EQ(scenario_.CreateFile(name).handle.layout.stripe_count, kAddedCount);
+    };
+    return scenario_.MeasureTime(create_file) >= 1s;
+  }
+
+  static ClusterConfig MakeConfig() {
+    ClusterConfig config = {.server_count = kOldCount};
+    config.store.capacity = 2 * kMiB;
+    return config;
+  }
+
+  Scenario scenario_{MakeConfig()};
+  std::uint64_t size_ = 0;
+};
+
+TEST_F(ShortageTest, EndsWithTheDeletionThatPrecedesACreate) {
+  RemoveFile("/file");
+  TrackedFile& file = scenario_.CreateFile();
+  ASSERT_EQ(file.handle.layout.stripe_count, kOldCount + kAddedCount);
+  scenario_.Write(file, {0, size_});
+}
+
+TEST_F(ShortageTest, DeletionsThatDoNotEndItDelayFewCreates) {
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_FALSE(CreateNarrowFile("/new"));
+    RemoveFile("/new");
+  }
+  std::size_t delayed_count = 0;
+  for (int index = 0; index < 40; ++index) {
+    RemoveFile(fmt::format("/old-{}", index));
+    delayed_count += CreateNarrowFile(fmt::format("/new-{}", index)) ? 1 : 0;
+  }
+  EXPECT_LE(delayed_count, scenario_.config.meta_count);
+}
+
 // The parameter is the time between the deletion of a checkpoint and the creation of the next.
 class UnequalDisksTest : public testing::TestWithParam<Duration> {};
 INSTANTIATE_TEST_SUITE_P(, UnequalDisksTest, testing::Values(0s, 5s));

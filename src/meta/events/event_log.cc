@@ -111,6 +111,24 @@ Task<Result<FileEventPage>> EventLog::ReadFromTail(ServerId server, Revision aft
   co_return page;
 }
 
+Task<Result<Revision>> EventLog::LoadTail() {
+  SF_CO_ASSIGN_OR_RETURN(const auto last,
+                         co_await ReadValue<Marker>(runner_.store(), kLastEventKey));
+  SF_CO_RETURN_IF_ERROR(co_await WaitForTail(last.revision, last.revision, TimePoint::max()));
+  co_return tail_.end_revision;
+}
+
+std::optional<TimePoint> EventLog::FindLatestEvent(
+    Revision after_revision, TimePoint min_time,
+    const Function<bool(const EventRecord&)>& matches) const {
+  for (std::size_t count = tail_.events.size(); count > 0; --count) {
+    const Event& event = tail_.events[count - 1];
+    if (event.revision <= after_revision || event.load_time < min_time) break;
+    if (matches(event.record)) return event.load_time;
+  }
+  return std::nullopt;
+}
+
 bool EventLog::IsEtcdSlow() const { return read_latency_ > kMaxReplyDelay; }
 
 Task<Status> EventLog::WaitForTail(Revision min_revision, Revision last_revision,

@@ -33,6 +33,12 @@ class EventLog {
   // may be empty and have `has_more`.
   Task<Result<FileEventPage>> ReadFromTail(ServerId server, Revision after_revision,
                                            Revision last_revision);
+  // Brings the cached tail up to date, and returns its last revision.
+  Task<Result<Revision>> LoadTail();
+  // Returns when the latest matching event after `after_revision` entered the tail, unless that was
+  // before `min_time`.
+  std::optional<TimePoint> FindLatestEvent(Revision after_revision, TimePoint min_time,
+                                           const Function<bool(const EventRecord&)>& matches) const;
 
   // Moves the new events to their revisions, with transactions of `store`. Each has at most
   // `get_max_count()` events.

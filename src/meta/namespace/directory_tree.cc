@@ -205,7 +205,7 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
     const Striping striping =
         MergeStriping({request.stripe_size, request.stripe_count},
                       MergeStriping(parent.striping, request.default_striping));
-    SF_CO_ASSIGN_OR_RETURN(file.layout, PlaceFile(*view, file.id, striping, file.name));
+    SF_CO_ASSIGN_OR_RETURN(file.layout, co_await PlaceFile(*view, file.id, striping, file.name));
     operation.Watch(kMembershipKey, view->revision);
     if (const std::optional<FileReservation>& reservation = request.reservation) {
       const FileReservation current{file.id, file.layout, view->revision,
@@ -218,20 +218,23 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
   co_return file;
 }
 
-Result<Layout> DirectoryTree::PlaceFile(const ClusterView& view, FileId id,
-                                        const Striping& striping, std::string_view name) const {
+Task<Result<Layout>> DirectoryTree::PlaceFile(const ClusterView& view, FileId id, Striping striping,
+                                              std::string_view name) {
   // A layout is permanent, and the other servers are probably about to start too.
   if (views_.HasRestartWithin(GetStartWaitDuration(view)))
-    return MakeError(kMetaUnavailableError, "a new file waits for the servers that are starting");
-  SF_ASSIGN_OR_RETURN(Layout layout,
-                      ChooseLayout(view, id, striping.stripe_size, striping.stripe_count,
-                                   /*keeps_width=*/name.starts_with(kRebalanceCopyPrefix)));
+    co_return MakeError(kMetaUnavailableError,
+                        "a new file waits for the servers that are starting");
+  const bool is_copy = name.starts_with(kRebalanceCopyPrefix);
+  SF_CO_ASSIGN_OR_RETURN(Layout layout,
+                         ChooseLayout(view, id, striping.stripe_size, striping.stripe_count,
+                                      /*keeps_width=*/is_copy));
   if (LacksDomainOfDownServer(view, layout)) {
-    return MakeError(kMetaUnavailableError,
-                     "a new file waits for a server of a third failure domain; start one, or "
-                     "drain those that are down");
+    co_return MakeError(kMetaUnavailableError,
+                        "a new file waits for a server of a third failure domain; start one, or "
+                        "drain those that are down");
   }
-  return layout;
+  if (!is_copy) SF_CO_RETURN_IF_ERROR(co_await shortage_wait_.CheckLayout(view, layout));
+  co_return layout;
 }
 
 Task<Result<PrepareCreateReply>> DirectoryTree::PrepareCreate(Operation& operation,
@@ -254,8 +257,8 @@ Task<Result<PrepareCreateReply>> DirectoryTree::PrepareCreate(Operation& operati
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView(operation.store()));
   const Result<FileId> id = co_await file_ids_.Allocate(view->revision);
   if (!id.ok()) co_return reply;
-  const Result<Layout> layout = PlaceFile(
-      *view, *id, MergeStriping(reply.directory.striping, request.default_striping), request.name);
+  const Striping striping = MergeStriping(reply.directory.striping, request.default_striping);
+  const Result<Layout> layout = co_await PlaceFile(*view, *id, striping, request.name);
   if (layout.ok())
     reply.reservation = {*id, *layout, view->revision, reply.directory.permission_version};
   co_return reply;

@@ -5,6 +5,7 @@
 #include "meta/membership/view_cache.h"
 #include "meta/namespace/file_id_allocator.h"
 #include "meta/namespace/path_resolver.h"
+#include "meta/placement/shortage_wait.h"
 #include "protocol/meta_create_messages.h"
 
 namespace stripeflow::meta {
@@ -39,8 +40,8 @@ class DirectoryTree {
   Task<Status> PrefetchForRename(Operation& operation, const RenameRequest& request);
   Task<Result<FileInfo>> MakeFile(Operation& operation, const CreateRequest& request,
                                   const ResolvedPath& resolved, const FileInfo& parent);
-  Result<Layout> PlaceFile(const ClusterView& view, FileId id, const Striping& striping,
-                           std::string_view name) const;
+  Task<Result<Layout>> PlaceFile(const ClusterView& view, FileId id, Striping striping,
+                                 std::string_view name);
   // Buffers the record of `file` and its entry.
   void LinkFile(Operation& operation, FileInfo& file, const ResolvedPath& resolved);
   // Buffers the record of a file whose names have changed.
@@ -61,6 +62,7 @@ class DirectoryTree {
   PathHints& hints_;
   RecordingStore& records_;
   FileIdAllocator file_ids_;
+  ShortageWait shortage_wait_{clock_, events_};
 };
 
 }  // namespace stripeflow::meta
