@@ -11,6 +11,8 @@ value.
 **Fix.** The passes of the repair after such a return replace narrow groups with wide ones, whose holders include the
 returned server.
 
+A later such test found that a return during the rebuild left up to 28% more. The repair now also widens groups if its scan finds a copy of data that the disk has, or if the disk is stale.
+
 **Cost.** That repair reads the regrouped data once more.
 
-**Test.** `RebuiltShardTest.ReturnRestoresTheSpaceOfTheOtherServers`
+**Tests.** `RebuiltShardTest.ReturnRestoresTheSpaceOfTheOtherServers` and `ReturnDuringTheRebuildRestoresTheSpaceToo`

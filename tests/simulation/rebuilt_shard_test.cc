@@ -100,6 +100,27 @@ TEST_F(RebuiltShardTest, ReturnRestoresTheSpaceOfTheOtherServers) {
   EXPECT_LT(GetUsedBytes() - GetServer(0).GetStatus().space.used_bytes, 1.05 * used_bytes * 3 / 4);
 }
 
+TEST_F(RebuiltShardTest, ReturnDuringTheRebuildRestoresTheSpaceToo) {
+  config_.server_count = 4;
+  config_.scan_page_size = 128;
+  config_.drive.bytes_per_second = 256 * kKiB;
+  for (const bool is_empty : {false, true}) {
+    SCOPED_TRACE(is_empty);
+    Start(/*rebuild_delay=*/0s);
+    scenario_->Write(*file_, {kFileSize, 29 * kFileSize});
+    const std::uint64_t used_bytes = GetUsedBytes();
+    GetServer(0).CutPower();
+    const auto is_half_done = [&] { return GetUsedBytes() > used_bytes; };
+    ASSERT_TRUE(scenario_->RunUntil(is_half_done, 5min, "expected most of a rebuild"));
+    ASSERT_FALSE(GetShard(0).is_rebuilt);
+    if (is_empty) GetServer(0).ReplaceDrive({});
+    GetServer(0).Start();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    scenario_->RunFor(2min);
+    EXPECT_LT(GetUsedBytes(), 1.03 * used_bytes);
+  }
+}
+
 TEST_F(RebuiltShardTest, NewActingOwnerFreesOverwrittenData) {
   Start(/*rebuild_delay=*/0s);
   TrackedFile& narrow_file = scenario_->CreateFile("/narrow", 1);

@@ -90,8 +90,11 @@ Task<Status> ScanApplier::ApplyFile(const ScannedFile& scanned, bool is_scan) {
     SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.settings.chunk_size));
     SF_CO_ASSIGN_OR_RETURN(const auto stored,
                            co_await context_.store.GetFragment(file, entry.fragment.GetKey()));
-    const bool is_located = stored && has_returned_ && entry.state == FragmentState::kRemote &&
-                            stored->entry.state != FragmentState::kStored &&
+    const bool is_copy = stored && has_returned_ && entry.state == FragmentState::kRemote;
+    if (is_copy && stored->entry.state == FragmentState::kStored &&
+        entry.fragment.version < MakeStamp(context_.options.incarnation - 1, 0))
+      context_.repair.NoteRebuildCopy();
+    const bool is_located = is_copy && stored->entry.state != FragmentState::kStored &&
                             stored->entry.delegate != entry.delegate;
     if (!stored || is_located) records.emplace_back(PutFragment{file, entry});
     if (!stored && entry.state == FragmentState::kRemote)

@@ -94,11 +94,18 @@ Task<std::uint64_t> DiskRepair::ForEachAffectedFile(FileStep step, std::size_t c
   co_return file_count;
 }
 
+bool DiskRepair::WidensGroups() const {
+  if (!context_.HasStaleDisk()) return context_.repair.has_rebuild_copies();
+  // A stale disk cannot tell the copies of a rebuild from those of clients.
+  return !context_.repair.has_lost_records() || context_.GetShardState().has_returned;
+}
+
 Task<> DiskRepair::QueueFile(AffectedFile file) { return repair_queue_.AddFile(file.id); }
 
 Task<> DiskRepair::ScrubFile(AffectedFile file) { return scrubber_.ScrubFile(file.id); }
 
 Task<std::size_t> DiskRepair::SkipProtectedFiles() {
+  if (WidensGroups()) co_return 0;
   const std::set<FileId> ids = co_await FindProtectedFiles(context_, recent_files_, start_time_);
   if (ids.empty()) co_return 0;
   const Status status = co_await MarkAsRecent(ids);
@@ -123,11 +130,11 @@ Task<> DiskRepair::ProtectFile(AffectedFile file) {
   ReconcileProgress& progress = state->passes;
   progress.is_repair = true;
   // A stale disk has lost parity everywhere, so digests would only add work.
-  progress.skips_protected = !context_.HasStaleDisk();
+  progress.skips_protected = !context_.HasStaleDisk() && !WidensGroups();
   // A placeholder turns the bytes of a failed write into EIO if their home loses its disk, so a
   // transient read error must not cause one.
   progress.records_losses = min_pass_time_ >= retry_deadline_;
-  progress.widens_groups = context_.HasStaleDisk() && !context_.repair.has_lost_records();
+  progress.widens_groups = WidensGroups();
   const auto finish_file = [this, state] {
     if (state->passes.has_unreadable_data) unreadable_files_.push_back(std::move(state->file));
     std::uint64_t& remaining_count = context_.statistics.remaining_file_count;

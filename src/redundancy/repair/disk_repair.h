@@ -34,6 +34,8 @@ class DiskRepair {
   // A stale disk takes them in the rounds of ListRepairRounds, and drains `repair_queue_` after
   // each.
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
+  // Whether a rebuild, finished or not, may have narrowed groups during the absence.
+  bool WidensGroups() const;
   Task<> QueueFile(AffectedFile file);
   Task<> ScrubFile(AffectedFile file);
   // Removes the files that need no pass from `recent_files_`, and returns their number.

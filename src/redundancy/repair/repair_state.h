@@ -24,7 +24,10 @@ class RepairState {
   // The disk has returned after a rebuild, and the scrub of the data that it has kept is
   // unfinished.
   bool has_unverified_data() const { return has_unverified_data_; }
+  // A rebuild has copied data of this disk, and so has narrowed groups.
+  bool has_rebuild_copies() const { return has_rebuild_copies_; }
 
+  void NoteRebuildCopy() { has_rebuild_copies_ = true; }
   void NoteReturn() { has_returned_ = true; }
   // Returns false if the loss was already known.
   bool NoteLostRecords() { return !std::exchange(has_lost_records_, true); }
@@ -44,6 +47,7 @@ class RepairState {
   bool has_returned_ = false;
   bool has_lost_records_ = false;
   bool has_unverified_data_ = false;
+  bool has_rebuild_copies_ = false;
   std::vector<FileIdRange> recreated_ids_;
 };
 
