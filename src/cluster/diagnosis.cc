@@ -170,7 +170,7 @@ void CheckServer(const ServerSnapshot& server, bool is_protected, std::vector<Fi
 }
 
 // The largest failure domains that parity covers must fit into the others.
-void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& findings) {
+void CheckRoomOfServers(const ClusterSnapshot& snapshot, std::vector<Finding>& findings) {
   std::vector<SpaceStatus> spaces;
   std::map<std::uint64_t, std::uint64_t> used_bytes;              // By domain.
   const bool has_one_domain = snapshot.view.CountDomains() == 1;  // Then each disk is rebuilt.
@@ -281,6 +281,22 @@ void CheckMetadataSpace(ClusterMonitor& monitor, std::vector<Finding>& findings)
 }
 
 }  // namespace
+
+// A rebuild stays within its pool and those linked to it.
+void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& findings) {
+  const ClusterView& view = snapshot.view;
+  if (view.pool_links.empty()) return CheckRoomOfServers(snapshot, findings);
+  for (const PoolSet pools : std::set(view.pool_links.begin(), view.pool_links.end())) {
+    const auto is_outside = [pools](const ServerInfo& server) {
+      return server.pool == kNoPool || (pools & MakePoolSet(server.pool)) == 0;
+    };
+    ClusterSnapshot part = snapshot;
+    std::erase_if(part.view.servers, is_outside);
+    std::erase_if(part.servers,
+                  [&](const ServerSnapshot& server) { return is_outside(server.info); });
+    CheckRoomOfServers(part, findings);
+  }
+}
 
 std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterSnapshot& snapshot) {
   std::vector<Finding> findings;

@@ -26,6 +26,8 @@ std::vector<Finding> DiagnoseDisk(const std::string& directory);
 // The same for each file system of this host that has data of a server of `directory`, and whether
 // the capacities of those servers fit into it.
 std::vector<Finding> DiagnoseServerDisks(const ClusterDirectory& directory);
+// Adds a warning for each pool that lacks the room to rebuild a failure domain.
+void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& findings);
 // The warnings and errors of a running cluster, for both `cluster status` and `doctor`.
 std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterSnapshot& snapshot);
 // The configuration, the key, and the reachability and health of every process. `config_path` is as
