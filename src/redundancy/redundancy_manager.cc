@@ -150,7 +150,9 @@ Status RedundancyManager::CheckSpace(Duration age, Duration timeout) const {
   return components_->tracker.CheckSpace(age, timeout);
 }
 
-bool RedundancyManager::CheckOverfull() { return components_->peer_space.CheckOverfull(); }
+bool RedundancyManager::CheckOverfull(FileId file) {
+  return components_->peer_space.CheckOverfull(file);
+}
 
 Status RedundancyManager::CheckDiskStaysFull(TimePoint start_time, TimePoint deadline) {
   return components_->full_disk_check.CheckDiskStaysFull(start_time, deadline);

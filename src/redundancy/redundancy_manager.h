@@ -89,7 +89,7 @@ class RedundancyManager {
   Status CheckSpace(Duration age, Duration timeout) const;
   // Call for each write flow. Returns whether this disk is so much fuller than its peers that
   // parity and handoffs should go elsewhere.
-  bool CheckOverfull();
+  bool CheckOverfull(FileId file);
   // Call after the store has refused a record of a write that began at `start_time` with ENOSPC.
   // Returns kRetryError while a deletion or reclamation may make room well before `deadline`.
   Status CheckDiskStaysFull(TimePoint start_time, TimePoint deadline);

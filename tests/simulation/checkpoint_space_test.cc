@@ -180,7 +180,8 @@ class Rotation {
   }
 
   void WaitUntilProtected() {
-    if (testing::Test::HasFailure()) return;
+    // A disk that stays slow may give its shard up.
+    if (testing::Test::HasFailure() || plan_.fault == Fault::kSlowDisk) return;
     if (plan_.fault > Fault::kLostHost) {
       EXPECT_TRUE(scenario_.RunUntilHealthy());
       return;

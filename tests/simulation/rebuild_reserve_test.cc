@@ -214,6 +214,69 @@ TEST_F(RebuildReserveTest, AddedServerIsRebuiltAfterNewFilesHaveFilledIt) {
   ExpectFilesIntact();
 }
 
+TEST_F(RebuildReserveTest, DiskThatIsAddedToEachHostIsUsed) {
+  config_.server_count = config_.domain_count = 4;
+  scenario_.emplace(config_);
+  FillCluster();
+  const std::size_t file_count = files_.size();
+  for (int count = 0; count < 4; ++count) scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(10s);
+  FillCluster();
+  EXPECT_GT(files_.size(), file_count * 3 / 2);
+}
+
+TEST_F(RebuildReserveTest, NeighborOfAReturnedDiskKeepsItsReserveOnceThatIsFull) {
+  config_.server_count = 8;
+  config_.domain_count = 4;
+  config_.rebuild_delay = 1000min;
+  scenario_.emplace(config_);
+  scenario_->RunFor(3s);
+  const std::uint64_t capacity = GetServer(4).GetStatus().space.capacity_bytes;
+  GetServer(0).CutPower();
+  scenario_->RunFor(10s);
+  GetServer(0).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->history.allowances().is_disk_full = true;
+  std::map<ServerId, TrackedFile*> files;  // By their only home.
+  while (!files.contains(0) || !files.contains(4)) {
+    TrackedFile& file = scenario_->CreateFile(fmt::format("/{}", name_count_++), 1);
+    files[file.handle.layout.servers[0]] = &file;
+  }
+  std::map<ServerId, std::uint64_t> sizes;
+  const auto fill_server = [&](ServerId id, std::uint64_t max_size) {
+    for (std::uint64_t& size = sizes[id]; size < max_size; size += kFileSize / 4) {
+      if (!scenario_->Run(scenario_->client().Write(*files[id], {{size, kFileSize / 4}}, 10s)).ok())
+        break;
+    }
+  };
+  for (std::uint64_t size = kFileSize; size < 2 * capacity; size += kFileSize) {
+    fill_server(4, size + kFileSize);
+    fill_server(0, size);
+  }
+  EXPECT_LT(GetServer(4).GetStatus().space.used_bytes, capacity * 5 / 4);
+}
+
+TEST_F(RebuildReserveTest, FileFromBeforeAnAdditionBorrowsNothingFromThatServer) {
+  config_.rebuild_delay = 1000min;
+  scenario_.emplace(config_);
+  TrackedFile& file = scenario_->CreateFile();
+  scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(3s);
+  const std::uint64_t capacity = GetServer(0).GetStatus().space.capacity_bytes;
+  GetServer(config_.server_count).CutPower();
+  scenario_->RunFor(10s);
+  GetServer(config_.server_count).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(3s);
+  scenario_->history.allowances().is_disk_full = true;
+  std::uint64_t size = 0;
+  while (scenario_->Run(scenario_->client().Write(file, {{size, kFileSize}}, 10s)).ok())
+    size += kFileSize;
+  EXPECT_NEAR(GetServer(0).GetStatus().space.used_bytes, capacity, capacity / 20);
+}
+
 TEST_F(RebuildReserveTest, ClusterThatIsAlreadyFullerKeepsReadingAndDeleting) {
   config_.reserve_policy = ReservePolicy::kOff;
   scenario_.emplace(config_);

@@ -1,7 +1,5 @@
 #include "redundancy/space/peer_space.h"
 
-#include <numeric>
-
 #include "protocol/fragment.h"
 #include "protocol/lost_domains.h"
 #include "protocol/status_messages.h"
@@ -29,16 +27,27 @@ bool IsNearlyFull(const SpaceStatus& space) {
 
 // The mean of the available `sizes` of a sample. A file needs several domains, so what fewer have
 // beyond the others, such as one added host, is no reason to leave those others out.
-std::uint64_t GetUsableMean(const ClusterView& view, std::vector<std::uint64_t> sizes) {
-  std::ranges::sort(sizes, std::greater());
-  const std::size_t domain_count =
-      view.CountDomains() > 1 ? view.CountDomains() : view.servers.size();
-  const std::size_t excess_count = 2 * GetLossBudget(view);
-  if (view.settings.redundancy == Redundancy::kParity && domain_count > excess_count) {
-    const std::size_t count = sizes.size() * excess_count / domain_count;
-    std::fill_n(sizes.begin(), count, sizes[count]);
+std::uint64_t GetUsableMean(const ClusterView& view,
+                            const std::map<ServerId, std::uint64_t>& sizes) {
+  const bool has_one_domain = view.CountDomains() == 1;  // Then each disk counts as one.
+  std::map<DomainId, std::uint64_t> domain_sizes;        // The largest of each.
+  for (const auto& [server, size] : sizes) {
+    std::uint64_t& domain_size = domain_sizes[has_one_domain ? server : view.GetDomain(server)];
+    domain_size = std::max(domain_size, size);
   }
-  return std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0}) / sizes.size();
+  std::vector<std::uint64_t> limits;
+  limits.reserve(domain_sizes.size());
+  for (const auto& entry : domain_sizes) limits.push_back(entry.second);
+  std::ranges::sort(limits, std::greater());
+  const std::size_t domain_count = has_one_domain ? view.servers.size() : view.CountDomains();
+  const std::size_t excess_count =
+      view.settings.redundancy == Redundancy::kParity ? 2 * GetLossBudget(view) : 0;
+  // The sample may have only some of the domains.
+  const std::uint64_t limit =
+      limits[domain_count > excess_count ? limits.size() * excess_count / domain_count : 0];
+  std::uint64_t total_size = 0;
+  for (const auto& entry : sizes) total_size += std::min(entry.second, limit);
+  return total_size / sizes.size();
 }
 
 }  // namespace
@@ -50,15 +59,23 @@ bool IsShortOfSpace(const SpaceStatus& space, std::uint64_t mean_available_bytes
          space.available_bytes < mean_available_bytes * (was_short ? 0.7 : 0.6);
 }
 
-bool PeerSpace::CheckOverfull() {
-  if (comparisons_.size() == 0) {
-    const StoreStatistics space = context_.store.GetStatistics();
-    if (std::abs(1.0 * space.used_bytes - compared_bytes_) >
-        kSpaceResolution * space.capacity_bytes) {
-      comparisons_.Spawn(Compare());
-    }
+bool PeerSpace::CheckOverfull(FileId file) {
+  if (comparisons_.size() != 0) return is_overfull_;
+  const StoreStatistics space = context_.store.GetStatistics();
+  const double added_bytes = 1.0 * space.used_bytes - compared_bytes_;
+  if (std::abs(added_bytes) > kSpaceResolution * space.capacity_bytes) {
+    compared_bytes_ = space.used_bytes;
+    comparisons_.Spawn(CompareAfterWrites(file, std::max(added_bytes, 0.0)));
   }
   return is_overfull_;
+}
+
+Task<> PeerSpace::CompareAfterWrites(FileId file, std::uint64_t added_bytes) {
+  if (reserve_.HasWatchedServer() && reserve_.CanBorrow()) {
+    const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
+    if (layout.ok()) reserve_.NoteGrowth(**layout, added_bytes);
+  }
+  co_await Compare();
 }
 
 Task<bool> PeerSpace::CheckShortage() {
@@ -71,22 +88,23 @@ Task<bool> PeerSpace::CheckShortage() {
 }
 
 Task<> PeerSpace::Compare() {
-  compared_bytes_ = context_.store.GetStatistics().used_bytes;
   std::vector<Sample> samples = co_await FetchSamples(ChoosePeers());
   for (const Sample& sample : samples) {
     const std::uint64_t own_bytes = sample.own_space.used_bytes;
     const std::uint64_t lag_bytes = own_bytes - std::min(own_bytes, sample.space.used_bytes);
-    reserve_.RecordLag(sample.server, std::min(lag_bytes, sample.space.available_bytes +
-                                                              sample.space.reserved_bytes));
+    const SpaceStatus& space = sample.space;
+    reserve_.RecordLag(sample.server,
+                       std::min(lag_bytes, space.available_bytes + space.reserved_bytes),
+                       space.available_bytes);
   }
   reserve_.UpdateLimit();
   // The free space of a lagging server is of no use to new stripes, but is borrowed instead.
   std::erase_if(samples,
                 [this](const Sample& sample) { return reserve_.IsLagging(sample.server); });
   const SpaceStatus space = GetOwnSpace();
-  std::vector<std::uint64_t> sizes(1, space.available_bytes);
-  for (const Sample& sample : samples) sizes.push_back(sample.space.available_bytes);
-  const std::uint64_t mean_bytes = GetUsableMean(context_.peers.view(), std::move(sizes));
+  std::map<ServerId, std::uint64_t> sizes = {{context_.server_id(), space.available_bytes}};
+  for (const Sample& sample : samples) sizes[sample.server] = sample.space.available_bytes;
+  const std::uint64_t mean_bytes = GetUsableMean(context_.peers.view(), sizes);
   const ServerInfo* self = context_.peers.view().FindServer(context_.server_id());
   const bool was_short = self != nullptr && self->is_short_of_space;
   is_short_ = IsShortOfSpace(space, mean_bytes, was_short);

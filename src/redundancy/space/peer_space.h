@@ -18,7 +18,7 @@ class PeerSpace {
       : context_(context), reserve_(reserve) {}
 
   // See RedundancyManager::CheckOverfull. It starts a comparison if one is due.
-  bool CheckOverfull();
+  bool CheckOverfull(FileId file);
   // Returns IsShortOfSpace. It asks the peers only while the disk is nearly full or overfull.
   Task<bool> CheckShortage();
 
@@ -29,6 +29,8 @@ class PeerSpace {
     StoreStatistics own_space;  // When the reply arrived.
   };
 
+  // Takes `file` as a sample of those that have grown by `added_bytes`, and then compares.
+  Task<> CompareAfterWrites(FileId file, std::uint64_t added_bytes);
   Task<> Compare();
   std::vector<ServerId> ChoosePeers() const;
   // Leaves out the servers that do not answer.
@@ -39,7 +41,7 @@ class PeerSpace {
 
   RedundancyContext& context_;
   ReserveKeeper& reserve_;
-  std::uint64_t compared_bytes_ = 0;      // The used space at the start of the last comparison.
+  std::uint64_t compared_bytes_ = 0;      // The used space at the last CompareAfterWrites.
   std::optional<TimePoint> excess_time_;  // Since when ExceedsMostPeers holds.
   bool is_short_ = false;
   bool is_overfull_ = false;

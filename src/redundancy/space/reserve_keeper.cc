@@ -15,13 +15,12 @@ ClusterView RestrictView(ClusterView view, const Function<bool(const ServerInfo&
   return view;
 }
 
-bool HasLiveNeighbor(const ClusterView& view, ServerId id) {
-  return std::ranges::any_of(view.servers,
-                             [&](const ServerInfo& server) {
-                               return server.HasLiveDisk() &&
-                                      server.GetDomain() == view.GetDomain(id);
-                             }) &&
-         view.CountDomains() > 1;
+// The other live disks in the domain of server `id`.
+std::size_t CountLiveNeighbors(const ClusterView& view, ServerId id) {
+  if (view.CountDomains() == 1) return 0;  // Then each disk counts as a domain.
+  return std::ranges::count_if(view.servers, [&](const ServerInfo& server) {
+    return server.id != id && server.HasLiveDisk() && server.GetDomain() == view.GetDomain(id);
+  });
 }
 
 // Including the reserve.
@@ -61,7 +60,7 @@ void ReserveKeeper::UpdateLimit() {
   });
   client_fraction_ = has_copies ? std::max(client_fraction_, fraction) : fraction;
   UpdateLags(view, space);
-  borrowed_fraction_ = ComputeBorrowedFraction(view);
+  borrowed_fraction_ = ComputeBorrowedFraction(view, GetCapacity(space));
   context_.store.SetClientFraction(client_fraction_, borrowed_fraction_);
 }
 
@@ -97,12 +96,14 @@ void ReserveKeeper::UpdateLags(const ClusterView& view, const StoreStatistics& s
       continue;
     }
     NoteLaggingServer(server.id);
-    RecordLag(server.id, UINT64_MAX);
+    RecordLag(server.id, UINT64_MAX, UINT64_MAX);
   }
   for (auto& [id, lag] : lags_) {
     lag.min_used_bytes = std::min(lag.min_used_bytes, space.used_bytes);
-    lag.fraction =
-        std::min(lag.measured_bytes, space.used_bytes - lag.min_used_bytes) / GetCapacity(space);
+    const std::uint64_t added_bytes = space.used_bytes - lag.min_used_bytes;
+    lag.excluded_bytes = std::min(lag.excluded_bytes, added_bytes);
+    const double lag_bytes = 1.0 * std::min(lag.measured_bytes, added_bytes) - lag.excluded_bytes;
+    lag.fraction = std::max(lag_bytes, 0.0) / GetCapacity(space);
     lag.live_fraction =
         view.IsActing(id) ? std::min(lag.live_fraction, lag.fraction) : lag.fraction;
   }
@@ -114,24 +115,29 @@ void ReserveKeeper::UpdateLags(const ClusterView& view, const StoreStatistics& s
   });
 }
 
-double ReserveKeeper::ComputeBorrowedFraction(const ClusterView& view) const {
+double ReserveKeeper::ComputeBorrowedFraction(const ClusterView& view, double capacity) const {
   std::vector<double> lags;
   double acting_lag = 0;
+  double neighbor_fraction = 0;
   for (const auto& [id, lag] : lags_) {
     const bool is_acting = view.IsActing(id);
     if (!is_acting && lag.fraction < kSpaceResolution) continue;
     // The other disks of its domain are the only delegates and holders that keep a group whole.
-    // What they take in its place does not change the size of the domain, nor that of any rebuild.
-    if (view.GetDomain(id) == view.GetDomain(context_.server_id()) && view.CountDomains() > 1)
-      return GetMaxBorrowedFraction(client_fraction_);
+    // While they share the room below its limit, the domain is no larger than the reserve assumes.
+    const std::size_t neighbor_count = CountLiveNeighbors(view, id);
+    if (neighbor_count != 0 && view.GetDomain(id) == view.GetDomain(context_.server_id())) {
+      const double room = std::min(lag.available_bytes / capacity, client_fraction_);
+      neighbor_fraction += (is_acting ? room : std::min(room, lag.fraction)) / neighbor_count;
+    }
     if (lag.live_fraction >= kSpaceResolution) lags.push_back(lag.live_fraction);
-    if (is_acting && HasLiveNeighbor(view, id))
+    if (is_acting && neighbor_count != 0)
       acting_lag = std::max(acting_lag, lag.fraction - lag.live_fraction);
   }
   // GetClientFraction allows for an absent disk, but not for the narrower groups that relieve the
   // rest of its domain.
   if (acting_lag != 0) lags.push_back(acting_lag);
-  return GetBorrowedFraction(view, client_fraction_, lags);
+  return std::max(GetBorrowedFraction(view, client_fraction_, lags),
+                  std::min(neighbor_fraction, GetMaxBorrowedFraction(client_fraction_)));
 }
 
 void ReserveKeeper::NoteLaggingServer(ServerId server) {
@@ -139,9 +145,18 @@ void ReserveKeeper::NoteLaggingServer(ServerId server) {
     lags_[server].note_time = context_.loop.Now();
 }
 
-void ReserveKeeper::RecordLag(ServerId server, std::uint64_t lag_bytes) {
-  if (const auto lag = lags_.find(server); lag != lags_.end())
-    lag->second.measured_bytes = lag_bytes;
+void ReserveKeeper::RecordLag(ServerId server, std::uint64_t lag_bytes,
+                              std::uint64_t available_bytes) {
+  const auto lag = lags_.find(server);
+  if (lag == lags_.end()) return;
+  lag->second.measured_bytes = lag_bytes;
+  lag->second.available_bytes = available_bytes;
+}
+
+void ReserveKeeper::NoteGrowth(const Layout& layout, std::uint64_t size) {
+  for (auto& [id, lag] : lags_) {
+    if (!IsInServerSet(layout, id)) lag.excluded_bytes += size;
+  }
 }
 
 bool ReserveKeeper::IsLagging(ServerId server) const {

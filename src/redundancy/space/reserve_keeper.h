@@ -24,8 +24,13 @@ class ReserveKeeper {
   // Whether `server` may lag, so that RecordLag should be called for it.
   bool IsWatched(ServerId server) const { return lags_.contains(server); }
   bool HasWatchedServer() const { return !lags_.empty(); }
-  // `server` holds `lag_bytes` less than this one, and has room for them.
-  void RecordLag(ServerId server, std::uint64_t lag_bytes);
+  // `server` holds `lag_bytes` less than this one, and has room for them. `available_bytes` are
+  // below its limit.
+  void RecordLag(ServerId server, std::uint64_t lag_bytes, std::uint64_t available_bytes);
+  // Files like that with `layout` have stored `size` bytes here. Their rebuild cannot use the room
+  // of a server outside their set, so nothing is borrowed from it for them.
+  void NoteGrowth(const Layout& layout, std::uint64_t size);
+  bool CanBorrow() const { return client_fraction_ < 1; }
   bool IsLagging(ServerId server) const;
   bool IsBorrowing() const;
   // What clients can still store, of the store's `space`.
@@ -37,16 +42,18 @@ class ReserveKeeper {
     // Of this server, since the first note. What it held before was not stored in place of the
     // other, which may for example have been added since.
     std::uint64_t min_used_bytes = UINT64_MAX;
-    std::uint64_t measured_bytes = UINT64_MAX;  // Unknown while the server is down.
-    double fraction = 0;                        // Of this server's capacity.
-    double live_fraction = 0;                   // The part from before a failover.
+    std::uint64_t measured_bytes = UINT64_MAX;   // Unknown while the server is down.
+    std::uint64_t available_bytes = UINT64_MAX;  // Likewise.
+    std::uint64_t excluded_bytes = 0;            // See NoteGrowth.
+    double fraction = 0;                         // Of this server's capacity.
+    double live_fraction = 0;                    // The part from before a failover.
   };
 
   void UpdateViews();
   // The limit for the absent disks of `view`.
   double ComputeFraction(const ClusterView& view, const StoreStatistics& space) const;
   void UpdateLags(const ClusterView& view, const StoreStatistics& space);
-  double ComputeBorrowedFraction(const ClusterView& view) const;
+  double ComputeBorrowedFraction(const ClusterView& view, double capacity) const;
   // Follows deletions, and stores `copied_bytes_` so that a restart forgets little of it.
   Task<> SaveProgress();
 

@@ -45,7 +45,7 @@ void WriteService::OpenFlow(const SessionPtr& session, const Frame& frame) {
     return session->Send(frame.stream_id, Busy{delay_us, scheduler().GetLoadReport()});
   }
   context.redundancy.NoteForegroundRequest();
-  const bool is_overfull = context.redundancy.CheckOverfull();
+  const bool is_overfull = context.redundancy.CheckOverfull(request->file);
   // Only a flow of this server's own stripes has an `end_offset`.
   if (is_overfull && request->allows_bypass && (request->is_parity || request->end_offset == 0))
     return session->Send(frame.stream_id, Bypass{scheduler().GetLoadReport()});
