@@ -12,10 +12,15 @@ and the mount reports `EIO` once if it changes a dirty page. Release 0.5.0 only 
 
 A returning server sends such notices for the successful writes of its absence too. The first version therefore gave `EIO` on four pages in 400 s of recorded load, three of them without a failed write.
 It now ignores changes that another notice explains, and pages that have been read since.
+A listing also finds the copies of writes in progress, so the notice waits for 2 to 3 s, and lets theirs come first. The mapping lags a read for that long.
+
+**Open.** The comparison in `msync` still gives a false `EIO` if two hosts store to one page while a server returns: five times in four runs of four restarts, against six times with 0.5.0.
+The likely cause is a write that reaches the new process before the mount's watch, and so causes no notice. The mount cannot tell it from a failed write on the returned disk. Ignoring the difference would make that loss silent.
+The server could instead delay writes until the watches have returned. That was not tried. A recorded load showed the error on four pages in 330 s, two of them during a truncate.
 
 **The same kind.** The client of a truncate sends its notices, so one that failed after the commit left mappings with the removed bytes if the file grew again before the mount's next poll. This was found by reading.
 A server now sends them itself if no announcement follows the truncate within 1 to 2 s.
 
-**Cost.** A mount writes the pages of such a notice back at once. A live write whose copy is listed before its location arrives can give that `EIO` too, as it could before.
+**Cost.** A mount writes the pages of such a notice back at once.
 
 **Test.** `LateCopyTest.AMappingShowsTheCopyAfterAListing` and `SizeWatchTest.APageWatcherLearnsOfATruncateThatItsClientDoesNotAnnounce`.

@@ -16,6 +16,6 @@ A [mutex](store-during-truncate-extends-file.md) covered only the truncates of t
 **Cost (counted).** One round trip for each write-back. The first one to each home after an open or a truncate takes up to three more, and aborts a truncate that has not committed, which then repeats.
 Under a lock, each write-back takes them until the mount has made one without.
 
-**The same kind.** After a failover, `msync` compared a page that a truncate had just cut with its hash, and gave `EIO` for "a failed write on a returned disk". The comparison now leaves such pages out.
+**The same kind.** After a failover, `msync` compared a page that a truncate had just cut with its hash, and gave `EIO` for "a failed write on a returned disk". The comparison now leaves out a page that ends with a zero after a truncate, which [does not cover every race](late-copy-leaves-mapping-outdated.md).
 
 **Test.** `TruncateRaceTest.WriteBackOfPagesNeitherUndoesATruncateNorLeavesBytesPastIt` and `MappedFileTest.NoWriteBackUndoesAnotherMountsConcurrentTruncate`.

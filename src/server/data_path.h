@@ -50,7 +50,7 @@ class DataPath final : private RedundancyHost {
     return changes_.RevokeLeases(file);
   }
   void SendPageNotices(FileId file, Extent range) override {
-    size_watches_.SendPageNotices(file, range, /*writer_session_id=*/0, /*is_late_write=*/true);
+    size_watches_.SchedulePageNotices(file, range);
   }
   std::optional<std::set<ServerId>> ListUnconfirmedDelegates(FileId file) const override {
     return redundancy_.ListUnconfirmedDelegates(file);

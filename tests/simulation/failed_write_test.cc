@@ -422,7 +422,10 @@ TEST_F(LateCopyTest, AMappingShowsTheCopyAfterAListing) {
   ClientEngine& engine = scenario_->client(1).engine();
   SF_EXPECT_OK(scenario_->Wait(scenario_->Start(
       engine.Seek(*engine.OpenFile(file_->handle), {kWholeFile}, TimePoint::max()), 1)));
-  scenario_->RunFor(5s);
+  // The write could still be in progress, and its own notice would then come first.
+  scenario_->RunFor(1s);
+  EXPECT_FALSE(has_late_notice_);
+  scenario_->RunFor(4s);
   EXPECT_TRUE(mapped_bytes_ == ReadNewBytes());
   EXPECT_TRUE(has_late_notice_);
 }

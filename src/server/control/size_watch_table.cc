@@ -70,9 +70,17 @@ void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t wr
   }
 }
 
-void SizeWatchTable::ExpectAnnouncement(FileId file, Revision revision, std::uint64_t size) {
+bool SizeWatchTable::HasPageWatch(FileId file) const {
   const auto watch = page_watches_.lower_bound({file, 0});
-  if (watch != page_watches_.end() && watch->first.first == file)
+  return watch != page_watches_.end() && watch->first.first == file;
+}
+
+void SizeWatchTable::SchedulePageNotices(FileId file, Extent range) {
+  if (HasPageWatch(file)) late_writes_.push_back({file, range, loop_.Now() + kLateWriteDelay});
+}
+
+void SizeWatchTable::ExpectAnnouncement(FileId file, Revision revision, std::uint64_t size) {
+  if (HasPageWatch(file))
     unannounced_truncates_[{file, revision}] = {size, loop_.Now() + kNoticeTimeout};
 }
 
@@ -159,6 +167,11 @@ void SizeWatchTable::RemoveExpiredEntries() {
     SendPageNotices(entry.first.first, {.offset = entry.second.size}, /*writer_session_id=*/0);
     return true;
   });
+  std::erase_if(late_writes_, [&](const LateWrite& write) {
+    if (now < write.deadline) return false;
+    SendPageNotices(write.file, write.range, /*writer_session_id=*/0, /*is_late_write=*/true);
+    return true;
+  });
   for (WatchMap* watches : {&watches_, &page_watches_}) {
     std::erase_if(*watches, [now](const auto& entry) { return entry.second.expiry <= now; });
   }
@@ -167,7 +180,7 @@ void SizeWatchTable::RemoveExpiredEntries() {
   }
   std::erase_if(notices_, [](const auto& entry) { return entry.second.empty(); });
   if (watches_.empty() && page_watches_.empty() && notices_.empty() &&
-      unannounced_truncates_.empty())
+      unannounced_truncates_.empty() && late_writes_.empty())
     return;
   removal_timer_.StartAfter(kWatchLifetime / 2, [this] { RemoveExpiredEntries(); });
 }

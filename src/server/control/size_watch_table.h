@@ -40,6 +40,9 @@ class SizeWatchTable {
   // The same for changed bytes. `range` is as in SizeNotice.
   void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id,
                        bool is_late_write = false);
+  // The same for a write that the server has found by itself. If that write is still in progress,
+  // its own notices must come first, so these wait for kLateWriteDelay.
+  void SchedulePageNotices(FileId file, Extent range);
   // Call it once a truncate is applied. Its client may have failed, so the page watchers get their
   // notice anyway, unless RecordAnnouncement follows within kNoticeTimeout.
   void ExpectAnnouncement(FileId file, Revision revision, std::uint64_t size);
@@ -71,15 +74,22 @@ class SizeWatchTable {
     std::uint64_t size = 0;
     TimePoint deadline;
   };
+  struct LateWrite {
+    FileId file = 0;
+    Extent range;
+    TimePoint deadline;
+  };
   using WatchMap = std::map<std::pair<FileId, std::uint64_t>, Watch>;  // By file and session id.
   using NoticeList = std::vector<std::shared_ptr<Notice>>;
 
   static constexpr std::size_t kMaxWatchCount = 262144;
+  static constexpr Duration kLateWriteDelay = 2s;
 
   void AddWatch(const SessionPtr& session, StreamId stream_id, const WatchSize& message);
   void AddPageWatch(const SessionPtr& session, StreamId stream_id, const WatchPages& message);
   void SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
                   std::optional<Extent> pages, bool is_late_write = false);
+  bool HasPageWatch(FileId file) const;
   void EndNotice(Notice& notice) const;
   // Returns the notices of `file` that `writer_session_id` must wait for.
   NoticeList ListPendingNotices(FileId file, std::uint64_t writer_session_id) const;
@@ -91,6 +101,7 @@ class SizeWatchTable {
   WatchMap watches_;
   WatchMap page_watches_;
   std::map<std::pair<FileId, Revision>, UnannouncedTruncate> unannounced_truncates_;
+  std::vector<LateWrite> late_writes_;
   PageWatchHandler page_watch_handler_;
   std::unordered_map<FileId, NoticeList> notices_;
   std::uint64_t last_notice_id_ = 0;
