@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 // Times are virtual, so these tests can bound them on any machine.
@@ -52,6 +54,20 @@ TEST_F(SlowEtcdScenarioTest, OpenFileWorksWhileTransactionsTakeSeconds) {
   scenario_.RunFor(3s);
   SetEtcdLatency(1s);
   ExpectOpenFileToWorkFor(2min);
+}
+
+// A known issue. Two heartbeats in a row, of two transactions each, must take less than a lease.
+TEST_F(SlowEtcdScenarioTest, OpenFileWorksWhileTransactionsTakeAThirdOfALease) {
+  SetEtcdLatency(3s);
+  scenario_.RunFor(30s);
+  const Duration call_time = scenario_.MeasureTime([&] {
+    for (int count = 0; count < 10; ++count) {
+      std::ignore = scenario_.Run(scenario_.client().Write(file_, {kContents}, 5s));
+      scenario_.RunFor(1s);
+    }
+  });
+  const std::int64_t wait_ms = (call_time - 10s) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait_ms, 1000), "wait_ms");
 }
 
 TEST_F(SlowEtcdScenarioTest, OpenFileWorksDuringABurstOfTruncates) {

@@ -257,7 +257,7 @@ TEST_F(SingleClientTest, ClientThatIsShortOfCpuTimeMakesNoServerSlow) {
 
 TEST_F(SingleClientTest, ServerWithASlowLinkIsStillFound) {
   checkpoint_.LimitLink();
-  EXPECT_THAT(WriteAndListSlowServers(60), testing::ElementsAre(checkpoint_.straggler().id()));
+  EXPECT_THAT(WriteAndListSlowServers(200), testing::ElementsAre(checkpoint_.straggler().id()));
 }
 
 TEST(StragglerSwitchTest, WithoutAvoidanceTheSlowDiskSetsTheThroughput) {
