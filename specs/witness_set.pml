@@ -4,16 +4,18 @@
 // Property: an etcd that lacks an acknowledged change is never confirmed.
 //
 // A second part starts from two failure domains beside a rebuilt one. Any servers of one domain are
-// lost, and any of those return on empty disks.
+// lost, and may all return on empty disks.
 //
-// Properties: etcd is confirmed, and changes are acknowledged while both domains have a server.
+// Properties: while both domains have a server, etcd is confirmed and changes are acknowledged. They
+// are also acknowledged once the rebuilt domain has returned.
 //
 // weakened: ACK_AFTER_TIMEOUT     A change is acknowledged without a majority.
 // weakened: CONFIRM_AFTER_TIMEOUT One renewal confirms etcd.
 // weakened: UNWITNESSED_PROPOSAL  A new set takes effect before the old one has saved the proposal.
 // weakened: IGNORE_PROPOSED_SET   The confirmation does not ask the proposed set.
 // weakened: CACHED_SET            A service uses a set that it read before the change.
-// weakened: KEEP_REBUILT_DOMAIN   The rebuilt domain stays in the set.
+// weakened: DROP_REBUILT_DOMAIN   The rebuilt domain leaves the set.
+// weakened: AWAIT_REBUILT_DOMAIN  Beside empty disks, the confirmation waits for the rebuilt domain.
 // weakened: EQUAL_SERVER_COUNTS   The larger domain has only as many witnesses as the smaller one.
 
 #define SERVER_COUNT 3
@@ -50,22 +52,34 @@ inline write_record(new_members, new_proposed) {
 }
 
 // Server 0 is one domain, and servers 1 and 2 are the other.
-#if defined(KEEP_REBUILT_DOMAIN)
-#define SELECTED_SET (3 | REBUILT_SERVER)
-#elif defined(EQUAL_SERVER_COUNTS)
-#define SELECTED_SET 3
-#else
+#if defined(DROP_REBUILT_DOMAIN)
 #define SELECTED_SET (7 | SECOND_VOTE)
+#elif defined(EQUAL_SERVER_COUNTS)
+#define SELECTED_SET (3 | REBUILT_SERVER)
+#else
+#define SELECTED_SET (7 | SECOND_VOTE | REBUILT_SERVER)
+#endif
+
+#ifdef AWAIT_REBUILT_DOMAIN
+#define AWAITED_SERVERS (7 | REBUILT_SERVER)
+#else
+#define AWAITED_SERVERS 7
 #endif
 
 inline check_loss_in_one_domain() {
   byte lost, emptied, silent;
   if :: lost = 1 :: lost = 2 :: lost = 4 :: lost = 6 fi;
-  if :: emptied = 0 :: emptied = lost :: emptied = lost & 2 fi;
+  if :: emptied = 0 :: emptied = lost fi;
   silent = lost & ~emptied | REBUILT_SERVER;
-  // An empty disk has no evidence, but it saves later changes.
-  assert(!IS_MAJORITY(lost | REBUILT_SERVER, SELECTED_SET) || (silent & SELECTED_SET) == 0);
-  assert((silent & 1) != 0 || (silent & 6) == 6 || IS_MAJORITY(7 & ~silent, SELECTED_SET));
+  if
+  :: (silent & 1) != 0 || (silent & 6) == 6
+  :: else ->
+     // An empty disk has no evidence, but it saves later changes.
+     assert(IS_MAJORITY(7 & ~silent, SELECTED_SET));
+     assert(!IS_MAJORITY(silent, SELECTED_SET));
+     assert(!IS_MAJORITY(lost | silent, SELECTED_SET) || (silent & AWAITED_SERVERS) == 0)
+  fi;
+  assert(IS_MAJORITY(7 & ~silent | REBUILT_SERVER, SELECTED_SET));
   lost = 0; emptied = 0; silent = 0
 }
 

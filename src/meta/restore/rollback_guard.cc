@@ -18,7 +18,7 @@ namespace {
 bool AreRenewalsSufficient(const WitnessRecord& witnesses, std::set<std::uint64_t> renewed_ids,
                            const std::vector<KeyValue>& servers,
                            const std::vector<KeyValue>& shards) {
-  std::set<std::uint64_t> stale_ids;
+  WitnessStates states;
   bool has_server = false;
   bool has_silent_lease = false;
   for (const KeyValue& server : servers) {
@@ -28,7 +28,7 @@ bool AreRenewalsSufficient(const WitnessRecord& witnesses, std::set<std::uint64_
     const std::uint64_t id = kServers.ParseId(server.key);
     has_server = true;
     has_silent_lease |= !record->is_expired && !renewed_ids.contains(id);
-    if (record->is_degraded) stale_ids.insert(id);
+    if (record->is_degraded) states.stale_ids.insert(static_cast<ServerId>(id));
   }
   if (witnesses.members.empty()) return !has_server || (!has_silent_lease && !renewed_ids.empty());
 
@@ -36,12 +36,18 @@ bool AreRenewalsSufficient(const WitnessRecord& witnesses, std::set<std::uint64_
   for (const KeyValue& shard : shards) {
     const Result<ShardRecord> record = DecodeValue<ShardRecord>(shard);
     if (!record.ok()) return false;
-    if (record->state.acting_owner != kNoServer) renewed_ids.erase(kShards.ParseId(shard.key));
+    if (record->state.acting_owner == kNoServer) continue;
+    const auto id = static_cast<ServerId>(kShards.ParseId(shard.key));
+    renewed_ids.erase(id);
+    if (record->state.is_rebuilt) states.rebuilt_ids.insert(id);
   }
-  const auto is_silent = [&](ServerId id) { return !renewed_ids.contains(id); };
-  const auto lacks_evidence = [&](ServerId id) { return is_silent(id) || stale_ids.contains(id); };
-  return !MayHideChange(witnesses.members, is_silent, lacks_evidence) &&
-         !MayHideChange(witnesses.proposed_members, is_silent, lacks_evidence);
+  for (const WitnessSet* members : {&witnesses.members, &witnesses.proposed_members}) {
+    for (const ServerId id : *members) {
+      if (!renewed_ids.contains(id)) states.silent_ids.insert(id);
+    }
+  }
+  return !MayHideChange(witnesses.members, states) &&
+         !MayHideChange(witnesses.proposed_members, states);
 }
 
 }  // namespace

@@ -44,12 +44,9 @@ std::vector<Servers> ListCandidatesByDomain(const ClusterView& view) {
   std::vector<Servers> domains = GroupByDomain(remaining);
   if (domains.size() > 1) domains = GroupByDomain(servers);
 
-  // After a rebuild, parity covers the loss of another domain, which must not be the second of
-  // three.
-  const auto is_dispensable = [&](const ServerInfo& best) {
-    return !best.HasLiveDisk() && domains.size() > (best.shard.is_rebuilt ? 1 : kMinDomainCount);
-  };
-  while (is_dispensable(*domains.back().front())) domains.pop_back();
+  while (domains.size() > kMinDomainCount && !domains.back().front()->HasLiveDisk()) {
+    domains.pop_back();
+  }
   for (Servers& domain : domains) {
     while (domain.front()->HasLiveDisk() && !domain.back()->HasLiveDisk()) domain.pop_back();
   }
@@ -74,9 +71,29 @@ WitnessSet SelectEqualShares(const std::vector<Servers>& domains) {
 
 }  // namespace
 
+bool MayHideChange(const WitnessSet& members, const WitnessStates& states) {
+  const auto is_silent = [&](ServerId id) { return states.silent_ids.contains(id); };
+  const auto lacks_evidence = [&](ServerId id) {
+    return is_silent(id) || states.stale_ids.contains(id);
+  };
+  const auto is_awaited = [&](ServerId id) {
+    return is_silent(id) && !states.rebuilt_ids.contains(id);
+  };
+  return HoldsForMajority(members, is_silent) ||
+         (HoldsForMajority(members, lacks_evidence) && std::ranges::any_of(members, is_awaited));
+}
+
 WitnessSet SelectWitnesses(const ClusterView& view) {
   const std::vector<Servers> domains = ListCandidatesByDomain(view);
   if (domains.empty()) return {};
+  // After a rebuild, the other two domains must outlast the loss of a server. One member is enough
+  // for the rebuilt domain to take the place of either after its return.
+  const ServerInfo& last = *domains.back().front();
+  if (domains.size() == kMinDomainCount && !last.HasLiveDisk() && last.shard.is_rebuilt) {
+    WitnessSet members = SelectEqualShares({domains[0], domains[1]});
+    members.insert(std::ranges::lower_bound(members, last.id), last.id);
+    return members;
+  }
   // Parity covers the loss of half of the domains, after which the others must confirm etcd.
   if (domains.size() % 2 == 0 && domains.size() <= 2 * GetLossBudget(view))
     return SelectEqualShares(domains);

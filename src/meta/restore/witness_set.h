@@ -29,18 +29,21 @@ bool HoldsForMajority(const WitnessSet& members, Predicate predicate) {
   return 2 * std::ranges::count_if(members, predicate) > std::ssize(members);
 }
 
-// Whether only silent members could know of an acknowledged change. A silent member and one on a
-// stale disk lack evidence. A majority has stale disks only if an operator has accepted their loss.
-template <typename SilencePredicate, typename EvidencePredicate>
-bool MayHideChange(const WitnessSet& members, SilencePredicate is_silent,
-                   EvidencePredicate lacks_evidence) {
-  return HoldsForMajority(members, lacks_evidence) && std::ranges::any_of(members, is_silent);
-}
+// What the members of a set show about etcd.
+struct WitnessStates {
+  std::set<ServerId> silent_ids;
+  std::set<ServerId> rebuilt_ids;  // Those of the silent ones whose disks are not needed any more.
+  std::set<ServerId> stale_ids;    // Their disks have lost what they had saved.
+};
 
-// Selects servers of `view`, live ones if they span three failure domains or the others are
-// rebuilt. A loss that parity covers leaves a majority of the result if it leaves most of its
-// domains, and half of the result if it leaves half of them. Four domains with two parities can get
-// 8 members.
+// Whether only silent members could know of an acknowledged change. Stale disks add to their
+// number, unless only rebuilt members are silent: the repair of a stale disk needs a confirmed
+// etcd, and those members may never return.
+bool MayHideChange(const WitnessSet& members, const WitnessStates& states);
+
+// Selects servers of `view`, live ones if they span three failure domains. A loss that parity
+// covers leaves a majority of the result if it leaves most of its domains, and half of the result
+// if it leaves half of them. Four domains with two parities can get 8 members.
 WitnessSet SelectWitnesses(const ClusterView& view);
 
 // Returns "server 1, server 4" for the `members` for which `predicate` holds.

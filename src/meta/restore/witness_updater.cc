@@ -36,11 +36,16 @@ Task<Status> WitnessUpdater::CheckWitnessesAreLive() {
     const ServerInfo* server = view->FindServer(id);
     return server == nullptr || !server->HasLiveDisk();
   };
-  const auto lacks_evidence = [&](ServerId id) {
-    return is_down(id) || view->FindServer(id)->is_degraded;
-  };
   for (const WitnessSet* members : {&stored.value.members, &stored.value.proposed_members}) {
-    if (!guard_.CheckConfirmed().ok() && MayHideChange(*members, is_down, lacks_evidence)) {
+    WitnessStates states;
+    for (const ServerId id : *members) {
+      if (is_down(id)) states.silent_ids.insert(id);
+      const ServerInfo* server = view->FindServer(id);
+      if (server == nullptr) continue;
+      if (server->IsActing() && server->shard.is_rebuilt) states.rebuilt_ids.insert(id);
+      if (server->is_degraded) states.stale_ids.insert(id);
+    }
+    if (!guard_.CheckConfirmed().ok() && MayHideChange(*members, states)) {
       co_return MakeError(kWitnessesDownError,
                           "all calls on names wait for [{}] to confirm that etcd is current",
                           FormatWitnesses(*members, is_down));

@@ -229,10 +229,15 @@ TEST(WitnessSetTest, TwoDomainsBesideARebuiltOneTolerateTheLossOfAnyServer) {
     }
     const WitnessSet members = SelectWitnesses(view);
     for (ServerId lost = 1; lost < view.servers.size(); ++lost) {
-      const auto is_silent = [&](ServerId id) {
-        return id == 0 || view.GetDomain(id) == view.GetDomain(lost);
+      const auto is_in_lost_domain = [&](ServerId id) {
+        return view.GetDomain(id) == view.GetDomain(lost);
       };
-      EXPECT_FALSE(HoldsForMajority(members, is_silent)) << "lost=" << lost;
+      // The domain starts on empty disks, or the rebuilt one returns.
+      WitnessStates states{.silent_ids = {0}, .rebuilt_ids = {0}};
+      std::ranges::copy_if(members, std::inserter(states.stale_ids, states.stale_ids.end()),
+                           is_in_lost_domain);
+      EXPECT_FALSE(MayHideChange(members, states)) << "lost=" << lost;
+      EXPECT_TRUE(HoldsForMajority(members, std::not_fn(is_in_lost_domain))) << "lost=" << lost;
       if ((view.GetDomain(lost) == 1 ? first_count : second_count) == 1) continue;
       EXPECT_TRUE(HoldsForMajority(members, [&](ServerId id) { return id != 0 && id != lost; }))
           << "lost=" << lost;
@@ -264,6 +269,10 @@ TEST(WitnessSetTest, NoFailureDomainDecidesAlone) {
       EXPECT_EQ(HoldsForMajority(members, std::not_fn(is_lost)), server_counts.size() >= 3);
     }
   }
+}
+
+TEST(WitnessSetTest, ASilentMajorityMayHideAChangeEvenIfItIsRebuilt) {
+  EXPECT_TRUE(MayHideChange({0, 1, 2}, {.silent_ids = {0, 1}, .rebuilt_ids = {0, 1}}));
 }
 
 TEST(WitnessSetTest, WithTwoParitiesNoTwoOfFourDomainsAreAMajority) {
