@@ -2,12 +2,21 @@
 
 #include <algorithm>
 
+#include "protocol/meta_types.h"
+
 namespace stripeflow::meta {
 namespace {
 
 constexpr std::size_t kMinOperationCount = 32;
 // Above it, the limit falls with the square of the latency. See journal/slow-etcd.md.
 constexpr Duration kMaxHealthyLatency = 150ms;
+// Above it, two heartbeats take most of the default lease.
+constexpr Duration kMaxSafeLatency = 1500ms;
+constexpr Duration kMaxLatencySample = 2 * kMaxSafeLatency;
+constexpr Duration kMaxQueueTime = kMaxMutationRetryTime / 2;
+constexpr Duration kMinDrainTime = 10s;
+// Including the waits for the batches in flight.
+constexpr int kRoundTripCountPerOperation = 4;
 
 }  // namespace
 
@@ -16,7 +25,8 @@ Task<> OperationLimiter::BeginOperation() {
     ++running_count_;
     co_return;
   }
-  const Promise<bool> is_started = waiters_.emplace_back(loop_);
+  const Promise<bool> is_started(loop_);
+  waiters_.push_back({loop_.Now(), is_started});
   co_await is_started.Wait();
 }
 
@@ -26,18 +36,26 @@ void OperationLimiter::EndOperation() {
 }
 
 void OperationLimiter::AdaptLimit(Duration latency) {
-  latency_ = (latency_ + std::min(latency, 8 * kMaxHealthyLatency)) / 2;
+  latency_ = (latency_ + std::min(latency, kMaxLatencySample)) / 2;
   const double speed =
       ToSeconds(kMaxHealthyLatency) / ToSeconds(std::max(latency_, kMaxHealthyLatency));
-  limit_ =
-      std::max(static_cast<std::size_t>(kMaxOperationCount * speed * speed), kMinOperationCount);
+  auto limit = static_cast<std::size_t>(kMaxOperationCount * speed * speed);
+  if (latency_ <= kMaxSafeLatency) limit = std::max(limit, EstimateRequiredCount());
+  limit_ = std::clamp(limit, kMinOperationCount, kMaxOperationCount);
   StartWaiters();
+}
+
+std::size_t OperationLimiter::EstimateRequiredCount() const {
+  if (waiters_.empty()) return 0;
+  const Duration drain_time =
+      std::max(waiters_.front().arrival_time + kMaxQueueTime - loop_.Now(), kMinDrainTime);
+  return std::ssize(waiters_) * kRoundTripCountPerOperation * latency_ / drain_time;
 }
 
 void OperationLimiter::StartWaiters() {
   for (; !waiters_.empty() && running_count_ < limit_; waiters_.pop_front()) {
     ++running_count_;
-    waiters_.front().Set(true);
+    waiters_.front().is_started.Set(true);
   }
 }
 

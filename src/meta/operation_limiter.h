@@ -11,7 +11,8 @@ namespace stripeflow::meta {
 //
 // etcd applies all transactions in one sequence, so each renewal of a lease waits for the
 // operations in progress. While it compacts, it applies only for 10 ms between two flushes of its
-// database. The limit therefore falls with etcd's speed, before the renewals are late.
+// database. The limit therefore falls with etcd's speed, before the renewals are late. It
+// stays high enough that no waiting call times out, unless the leases are already in danger.
 class OperationLimiter {
  public:
   // Enough to fill the batches in flight. Further operations would wait in the store's queues, and
@@ -28,13 +29,20 @@ class OperationLimiter {
   void AdaptLimit(Duration latency);
 
  private:
+  struct Waiter {
+    TimePoint arrival_time;
+    Promise<bool> is_started;
+  };
+
+  // The number of operations that must run at once for all waiters to start in time.
+  std::size_t EstimateRequiredCount() const;
   void StartWaiters();
 
   EventLoop& loop_;
   Duration latency_{};  // A moving average.
   std::size_t limit_ = kMaxOperationCount;
   std::size_t running_count_ = 0;
-  std::deque<Promise<bool>> waiters_;
+  std::deque<Waiter> waiters_;
 };
 
 }  // namespace stripeflow::meta

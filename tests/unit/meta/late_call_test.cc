@@ -58,7 +58,7 @@ TEST_F(LateCallTest, ALongQueueBehindASlowEtcdCausesFewCopies) {
 
 TEST_F(LateCallTest, FewOperationsRunAtOnceWhileEtcdEndangersTheLeases) {
   auto calls = PrepareCreates(/*client_count=*/1, /*call_count=*/1000, 0);
-  faults_.request_delay = 2s;
+  faults_.request_delay = 4s;
   simulator_.RunFor(10s);
   for (auto& call : calls) call.Start();
   simulator_.RunFor(100ms);
@@ -66,6 +66,14 @@ TEST_F(LateCallTest, FewOperationsRunAtOnceWhileEtcdEndangersTheLeases) {
   clients_.clear();
   simulator_.RunFor(1min);
   EXPECT_EQ(CountKeys(kEntries), 32 + 1);
+}
+
+TEST_F(LateCallTest, TheCreatesOfACheckpointEndInTimeOnASlowEtcd) {
+  auto calls = PrepareCreates(/*client_count=*/4, /*call_count=*/1000, 0);
+  faults_.request_delay = 1200ms;
+  simulator_.RunFor(10s);
+  for (const Result<CreateReply>& reply : RunTask(WhenAll(std::move(calls))))
+    ASSERT_TRUE(reply.ok()) << reply.status().message();
 }
 
 TEST_F(LateCallTest, QueuedCallsOfAClosedConnectionAreDropped) {
