@@ -7,7 +7,8 @@ Without a slow client, six phases on 12 capped disks showed none.
 
 **Cause.** A flow counts as busy time while it waits for its client. A slow client neglects each connection for a second or two, which looked like a server at a quarter of its peers' rate.
 
-**Fix.** While at most four clients have flows, and most buffers are not at the disk, a low rate must last for 5 s.
+**Fix.** While at most four clients have flows, and most buffers are not at the disk, a low rate must last for 5 s. A first version also required a backlog for that long, which one client
+never keeps up between its calls, so an independent model-run test found a slow link that was never bypassed.
 
 **Cost.** With so few clients, a slow link of a server is bypassed after 5 s instead of 1.
 

@@ -234,8 +234,8 @@ class SingleClientTest : public testing::Test {
   }
 
   Task<Status> WriteFile(TrackedFile& file) {
-    for (std::uint64_t offset = 0; offset < 4 * kCallSize; offset += kCallSize) {
-      const std::vector<Extent> extents = {{offset, kCallSize}};
+    for (std::uint64_t offset = 0; offset < call_count_ * call_size_; offset += call_size_) {
+      const std::vector<Extent> extents = {{offset, call_size_}};
       SF_CO_RETURN_IF_ERROR(co_await scenario_.client().Write(file, extents, kLongTimeout));
     }
     co_return Status();
@@ -243,6 +243,8 @@ class SingleClientTest : public testing::Test {
 
   Checkpoint checkpoint_{MakeConfig(Redundancy::kParity)};
   Scenario& scenario_ = checkpoint_.scenario();
+  std::uint64_t call_size_ = kCallSize;
+  std::uint64_t call_count_ = 4;
 };
 
 TEST_F(SingleClientTest, ClientWithASlowLinkMakesNoServerSlow) {
@@ -258,6 +260,13 @@ TEST_F(SingleClientTest, ClientThatIsShortOfCpuTimeMakesNoServerSlow) {
 TEST_F(SingleClientTest, ServerWithASlowLinkIsStillFound) {
   checkpoint_.LimitLink();
   EXPECT_THAT(WriteAndListSlowServers(200), testing::ElementsAre(checkpoint_.straggler().id()));
+}
+
+TEST_F(SingleClientTest, ServerWithASlowLinkIsFoundAlthoughItsBacklogDrainsAfterEachCall) {
+  call_size_ = 2 * kMiB;
+  call_count_ = 24;
+  checkpoint_.LimitLink();
+  EXPECT_THAT(WriteAndListSlowServers(1), testing::ElementsAre(checkpoint_.straggler().id()));
 }
 
 TEST(StragglerSwitchTest, WithoutAvoidanceTheSlowDiskSetsTheThroughput) {

@@ -83,7 +83,10 @@ void StragglerDetector::Update(const BufferUsage& buffers, std::size_t client_co
   if (completed_count_ > 0 || buffers.used_count > buffers.idle_count) {
     const bool may_wait_for_client =
         client_count <= kMaxFewClientCount && 2 * mean_in_transit_count_ >= mean_used_count_ - 0.5;
-    CompareRates(has_peer_load ? load_.GetRate() / peer_load_.bytes_per_second : 1,
+    // The backlog of few clients drains after each call, which must not end the confirmation.
+    const bool has_peer_rate =
+        has_peer_load || (may_wait_for_client && peer_load_.bytes_per_second > 0);
+    CompareRates(has_peer_rate ? load_.GetRate() / peer_load_.bytes_per_second : 1,
                  /*are_flows_late=*/total_latency_ >= completed_count_ * kMinLateLatency,
                  may_wait_for_client ? kFewClientsConfirmationTime : Duration());
   }
@@ -112,8 +115,10 @@ void StragglerDetector::CompareRates(double fraction, bool are_flows_late,
                          load_.GetLoad().delay > 2 * peer_load_.delay + kMinSlowDelay;
   for (std::size_t index = 0; index < kLowRates.size(); ++index) {
     const RateThreshold& threshold = kLowRates[index];
-    if (low_rates_.at(index).Update(is_behind && fraction < threshold.fraction, now,
-                                    std::max(threshold.confirmation_time, min_confirmation_time))) {
+    const bool is_low =
+        fraction < threshold.fraction && (is_behind || min_confirmation_time > Duration());
+    const Duration confirmation_time = std::max(threshold.confirmation_time, min_confirmation_time);
+    if (low_rates_.at(index).Update(is_low, now, confirmation_time) && is_behind) {
       slow_end_time_ = now + kSlowDuration;
     }
   }
