@@ -13,6 +13,7 @@
 // weakened: RESTART_FORGETS_FENCE   A server that restarts takes no fence from the cluster view.
 // weakened: REPLY_UNPUBLISHED       A reply to a peer does not wait for the publication.
 // weakened: PUBLISH_SUPERSEDED      etcd accepts a publication after the next registration.
+// weakened: HIDDEN_ROLLBACKS        Other servers are rolled back too, and answer as intact ones.
 
 #define SERVER_COUNT 4
 
@@ -85,6 +86,9 @@ active proctype Faults() {
           has_further_loss = true;
           is_lost[server] = true;
           has_record[server] = false
+#ifdef HIDDEN_ROLLBACKS
+       :: has_record[server] = false
+#endif
        :: skip
        fi;
 #ifdef RESTART_FORGETS_FENCE
