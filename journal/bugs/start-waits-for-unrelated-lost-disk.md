@@ -14,6 +14,13 @@ The listing stops at the first file that has two, and is repeated only when fewe
 |---|---|
 | An empty disk answers that it knows nothing | Its real disk may only be unmounted, so that would guess also for files that use both. |
 
-**Limit.** During a metadata outage, a position can go to any two peers. If exactly those are missing and share no file, a rollback of that position now goes undetected instead of waiting. That takes three domains.
+**The fix hid a rollback**, as a review of the known limits pointed out. During a metadata outage, a file with fewer than three responsive domains has its positions stored on any two peers.
+If those were missing and shared no file, the start did without them, and served a disk that had been rolled back.
 
-**Test.** `NarrowFileStartTest`.
+Without parity, nothing else restores such a write, and no empty disk waits for the start. The start therefore compares files only with parity.
+That costs availability: without parity, a crashed server again waits while any two domains that stopped with it are absent, until one returns or both are drained.
+
+**Limit.** With parity, the catch-up restores the write unless its holder is absent too. That case is open. Its start sees the same as after two losses that parity covers in each file, which must need no operator.
+To close it, such writes would have to wait during the outage.
+
+**Tests.** `NarrowFileStartTest` and `NarrowFileRollbackTest`. `KnownRollbackIssueTest.WithParityAReadWaitsForWitnessesOutsideItsFile` shows the limit.

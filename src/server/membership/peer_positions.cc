@@ -51,7 +51,8 @@ class PositionQuery {
       queries_.Spawn(QueryDirectly(peer.id));
       queries_.Spawn(QueryThroughRelays(peer.id));
     }
-    if (!asks_all_servers_) queries_.Spawn(CompareFilesWithSkippedPeers());
+    if (!asks_all_servers_ && registration_.view.settings.redundancy == Redundancy::kParity)
+      queries_.Spawn(CompareFilesWithSkippedPeers());
     TimePoint deadline = options_.accepts_data_loss ? loop_.Now() + kCallTimeout : TimePoint::max();
     const auto is_acting = [this](ServerId peer) { return registration_.view.IsActing(peer); };
     for (TimePoint log_time = loop_.Now() + kCallTimeout;
@@ -105,7 +106,8 @@ class PositionQuery {
   }
 
   // A commit record stays within the server set of its file. An empty peer may wait for this start,
-  // so a second one that shares no file with both must not prolong it.
+  // so a second one that shares no file with both must not prolong it. A published position may be
+  // on any peers, so this needs parity, from which the catch-up restores a rollback that it misses.
   Task<> CompareFilesWithSkippedPeers() {
     std::vector<ServerId> compared_peers;
     while (!has_answers_for_all_files_) {

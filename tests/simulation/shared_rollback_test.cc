@@ -1,0 +1,100 @@
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenario.h"
+
+// Rollbacks whose witnesses are absent, or rolled back too.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kUnit = {0, kStripeSize};
+
+// All disks but the holder's return to a snapshot from just before a write, and the holder stays
+// down. etcd is intact and available throughout.
+void ReadAfterRollbackOfSharedArray() {
+  Scenario scenario({});
+  TrackedFile& file = scenario.CreateFile();
+  SF_EXPECT_OK(scenario.Run(scenario.client().Extend(file, kStripeSize, kLongTimeout)));
+  scenario.RunFor(3s);
+  std::vector<simulator::DriveContents> snapshots;
+  for (const auto& server : scenario.servers()) snapshots.push_back(server->drive().contents());
+  scenario.Write(file, kUnit);
+  const auto fragments =
+      scenario.Run(scenario.GetHome(file, 0).store()->ListFragments(file.id(), {}, 1));
+  ServerNode& holder = *scenario.servers()[fragments->front().entry.fragment.holder_hint];
+  for (const auto& server : scenario.servers()) {
+    server->CutPower();
+    if (server.get() == &holder) continue;
+    server->ReplaceDrive(snapshots[server->id()]);
+    server->Start();
+  }
+  const auto read = scenario.Start(scenario.client().Read(file, {kUnit}, kLongTimeout));
+  scenario.RunFor(5 * scenario.config.lease_duration);
+  holder.Start();
+  SF_EXPECT_OK(scenario.Wait(read));
+}
+
+// See journal/bugs/hidden-rollback-beside-absent-peer.md.
+TEST(KnownRollbackIssueTest, ARollbackOfASharedArrayIsDetectedBesideTheAbsentHolder) {
+  EXPECT_NONFATAL_FAILURE(ReadAfterRollbackOfSharedArray(), "offset=0 holds zero");
+}
+
+// The file has only two live domains and the metadata service is down, so a write's
+// position goes to any two peers. Those stop, and its home is rolled back.
+class NarrowFileRollback {
+ public:
+  explicit NarrowFileRollback(Redundancy redundancy)
+      : scenario_(
+            {.server_count = 6, .meta_count = 1, .redundancy = redundancy, .has_failover = false}) {
+    SF_EXPECT_OK(scenario_.Run(scenario_.client().Extend(file_, kStripeSize, kLongTimeout)));
+    for (const ServerId id : std::span(file_.handle.layout.servers).subspan(2))
+      scenario_.servers()[id]->CutPower();
+    scenario_.RunFor(3 * scenario_.config.lease_duration);
+    scenario_.Write(file_, {kStripeSize, kStripeSize});
+    scenario_.RunFor(3s);
+    const simulator::DriveContents snapshot = home_.drive().contents();
+    const LogPosition snapshot_position = home_.store()->GetPosition();
+    scenario_.metas()[0]->Kill();
+    scenario_.Write(file_, kUnit);
+    home_.ReplaceDrive(snapshot);
+    for (const auto& peer : scenario_.servers()) {
+      if (!peer->is_running() || peer->store()->GetPeerPosition(home_.id()) <= snapshot_position)
+        continue;
+      witnesses_.push_back(peer.get());
+      peer->CutPower();
+    }
+    scenario_.metas()[0]->Start();
+    home_.Start();
+  }
+
+  Scenario scenario_;
+  TrackedFile& file_ = scenario_.CreateFile("/narrow", /*stripe_count=*/1);
+  ServerNode& home_ = scenario_.GetHome(file_, 0);
+  std::vector<ServerNode*> witnesses_;
+};
+
+TEST(NarrowFileRollbackTest, WithoutParityAStartWaitsForWitnessesOutsideItsFiles) {
+  NarrowFileRollback rollback(Redundancy::kNone);
+  ASSERT_EQ(rollback.witnesses_.size(), 2);
+  rollback.scenario_.RunFor(1min);
+  EXPECT_EQ(rollback.home_.GetStatus().state, ServerState::kStarting);
+  rollback.witnesses_[0]->Start();
+  rollback.scenario_.RunFor(1min);
+  EXPECT_EQ(rollback.home_.exit_status().value_or(Status()).code(), EMEDIUMTYPE);
+}
+
+void ReadNarrowFileAfterRollback() {
+  NarrowFileRollback rollback(Redundancy::kParity);
+  Scenario& scenario = rollback.scenario_;
+  const auto read = scenario.Start(scenario.client().Read(rollback.file_, {kUnit}, kLongTimeout));
+  scenario.RunFor(5 * scenario.config.lease_duration);
+  for (const auto& server : scenario.servers()) server->Start();
+  SF_EXPECT_OK(scenario.Wait(read));
+}
+
+// See journal/bugs/start-waits-for-unrelated-lost-disk.md.
+TEST(KnownRollbackIssueTest, WithParityAReadWaitsForWitnessesOutsideItsFile) {
+  EXPECT_NONFATAL_FAILURE(ReadNarrowFileAfterRollback(), "offset=0 holds zero");
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
