@@ -19,4 +19,4 @@ Everything else that waits for a saved membership gains the same.
 **Limits.** A file system that copies on write, or lacks `fallocate` or `RENAME_EXCHANGE`, still needs free space. A snapshot that shrinks frees its file's reserve, which the save allocates again at once.
 If another program takes those blocks first, that file can grow only to the end of its last block until space is free.
 
-**Test.** `SnapshotFileTest.SavesOnAFullFileSystem`.
+**Test.** `TmpfsSnapshotFileTest.SavesOnAFullFileSystem`.

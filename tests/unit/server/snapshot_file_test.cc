@@ -14,8 +14,6 @@ namespace {
 
 class SnapshotFileTest : public testing::Test {
  protected:
-  void TearDown() override { ::umount2(directory_.path().c_str(), MNT_DETACH); }
-
   void Reopen() { file_ = CreateSnapshotFile(*loop_, directory_.path(), "membership"); }
   // Release 0.5.0 reads the same file, and accepts no padding.
   void ExpectSaveSucceeds(const std::string& snapshot) {
@@ -49,12 +47,19 @@ TEST_F(SnapshotFileTest, ReplacesAFileOfTheReleaseBeforeWithLargerAndSmallerSnap
   }
 }
 
-TEST_F(SnapshotFileTest, SavesOnAFullFileSystem) {
-  if (::mount("tmpfs", directory_.path().c_str(), "tmpfs", 0, "size=1M") != 0) {
-    GTEST_SKIP() << "mounting tmpfs needs root";
+class TmpfsSnapshotFileTest : public SnapshotFileTest {
+ protected:
+  void SetUp() override {
+    if (::mount("tmpfs", directory_.path().c_str(), "tmpfs", 0, "size=1M") != 0) {
+      GTEST_SKIP() << "mounting tmpfs needs root";
+    }
+    Reopen();
+    ExpectSaveSucceeds("first");
   }
-  Reopen();
-  ExpectSaveSucceeds("first");
+  void TearDown() override { ::umount2(directory_.path().c_str(), MNT_DETACH); }
+};
+
+TEST_F(TmpfsSnapshotFileTest, SavesOnAFullFileSystem) {
   char letter = 'a';
   for (const std::size_t size : {100, 5000, 9000, 200, 300, 20'000, 20'000}) {
     FillFileSystem();
@@ -63,12 +68,7 @@ TEST_F(SnapshotFileTest, SavesOnAFullFileSystem) {
   }
 }
 
-TEST_F(SnapshotFileTest, ASaveThatLacksSpaceKeepsThePreviousSnapshot) {
-  if (::mount("tmpfs", directory_.path().c_str(), "tmpfs", 0, "size=1M") != 0) {
-    GTEST_SKIP() << "mounting tmpfs needs root";
-  }
-  Reopen();
-  ExpectSaveSucceeds("first");
+TEST_F(TmpfsSnapshotFileTest, ASaveThatLacksSpaceKeepsThePreviousSnapshot) {
   FillFileSystem();
   EXPECT_EQ(loop_->RunTask(file_->Save(std::string(512 * kKiB, 'a'))).code(), ENOSPC);
   EXPECT_EQ(loop_->RunTask(file_->Load()), "first");
