@@ -30,7 +30,7 @@ transactions for only 10 ms in between (`scheduleCompaction` in `mvcc/kvstore_co
 | Halve the operations above a latency of 1.25 s, and raise them below | 21 s | The limit is high when a compaction starts, and falls too late |
 | A limit that falls with the square of the latency above 150 ms | 5.4 s | 60 truncates a second. With one service and replies that were only 0.7 s late, half of 4,000 creates timed out |
 
-The chosen limit is the last one, raised so that each waiting call starts within about a minute, unless the latency exceeds 1.5 s. So the largest bursts can still stall open files during a compaction.
+The chosen limit is the last one, raised up to 256 so that each waiting call starts within about a minute, unless the latency exceeds 1.5 s. Raising it up to 1,024 gave a stall of 61 s. The largest bursts can still stall open files during a compaction.
 
 ## Bounds of the repeated work
 

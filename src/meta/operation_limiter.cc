@@ -15,6 +15,8 @@ constexpr Duration kMaxSafeLatency = 1500ms;
 constexpr Duration kMaxLatencySample = 2 * kMaxSafeLatency;
 constexpr Duration kMaxQueueTime = kMaxMutationRetryTime / 2;
 constexpr Duration kMinDrainTime = 10s;
+// Enough for the creates of 4,000 ranks. With more, a compaction stops open files for a minute.
+constexpr std::size_t kMaxRequiredCount = 256;
 // Including the waits for the batches in flight.
 constexpr int kRoundTripCountPerOperation = 4;
 
@@ -40,7 +42,8 @@ void OperationLimiter::AdaptLimit(Duration latency) {
   const double speed =
       ToSeconds(kMaxHealthyLatency) / ToSeconds(std::max(latency_, kMaxHealthyLatency));
   auto limit = static_cast<std::size_t>(kMaxOperationCount * speed * speed);
-  if (latency_ <= kMaxSafeLatency) limit = std::max(limit, EstimateRequiredCount());
+  if (latency_ <= kMaxSafeLatency)
+    limit = std::max(limit, std::min(EstimateRequiredCount(), kMaxRequiredCount));
   limit_ = std::clamp(limit, kMinOperationCount, kMaxOperationCount);
   StartWaiters();
 }

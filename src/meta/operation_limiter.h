@@ -12,7 +12,8 @@ namespace stripeflow::meta {
 // etcd applies all transactions in one sequence, so each renewal of a lease waits for the
 // operations in progress. While it compacts, it applies only for 10 ms between two flushes of its
 // database. The limit therefore falls with etcd's speed, before the renewals are late. It
-// stays high enough that no waiting call times out, unless the leases are already in danger.
+// stays high enough that the calls of a checkpoint do not time out, unless the leases are already
+// in danger.
 class OperationLimiter {
  public:
   // Enough to fill the batches in flight. Further operations would wait in the store's queues, and
