@@ -10,6 +10,7 @@ This covers cancellations, timeouts, errors, signals and the death of a process 
 A write that was cancelled after its data had become durable also never reached the mappings of its own mount, which get no notice. It now does.
 
 **Cost.** Two round trips for a failed write that has a version. It fails up to 1 s later if such a home has fallen silent, or 2 s after its acknowledgement, and at most 10 s later behind a slow mount.
+The first version also waited for a home that refused connections, so a write beside a dead server returned 2 s after its timeout, which `PartialFailureTest` found.
 An engine has at most one such fence in progress for each file and home.
 
 **Remaining.** A mount or library process that is killed, or cut off from the home, cannot wait. Neither can a library client whose last handle is destroyed.

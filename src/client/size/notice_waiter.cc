@@ -37,6 +37,8 @@ Task<bool> FenceHome(ServerPool& servers, FileId file, ServerId home) {
     const Result<FenceChangesReply> reply =
         co_await servers.GetLink(home).channel().Call(request, deadline);
     if (reply.ok()) co_return true;
+    // A new connection has failed too. Waiting for the home's restart would only delay the error.
+    if (failure_count > 0 && IsConnectionError(reply.status())) break;
     const TimePoint retry_time = loop.Now() + ComputeBackoff(loop, failure_count++);
     co_await SleepUntil(loop, std::min(deadline, retry_time));
   }
