@@ -172,6 +172,9 @@ class HiddenRenameRaceTest : public RenameRaceTest {
   void TearDown() override {
     if (IsSkipped()) return;
     EXPECT_TRUE(IsOk(RunCommand({"fusermount3", "-u", first_mount().path()})));
+    // A mount namespace that another process has created meanwhile has a copy of the mount, which
+    // only this detaches.
+    EXPECT_EQ(::rmdir(first_mount().path().c_str()), 0);
   }
   Arguments GetMountLauncher() const override {
     return {"unshare", "--pid", "--fork", "--kill-child"};
