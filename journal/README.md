@@ -92,6 +92,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 
 ## Metadata and operation
 
+- [Open files beside a slow etcd](slow-etcd.md)
 - [Leases without etcd's leases](metadata-leases.md)
 - [4,000 creates at once](metadata-batching.md)
 - [Round trips of a metadata call](metadata-round-trips.md)
@@ -138,6 +139,7 @@ replaced mechanisms that had caused several:
 - [Figures of release 0.3.0](figures-0.3.0.md)
 - [What the fixes of 0.4.0 cost a checkpoint](costs-0.4.0.md)
 - [What the changes of 0.5.0 gained, and the missed targets](figures-0.5.0.md)
+- [What the fixes after 0.5.0 cost](costs-after-0.5.0.md)
 - [Release 0.5.0 on 107 machines](machines-0.5.0.md)
 - [Failover and the host engine on 64 machines](machines-0.3.0.md)
 - [64 servers and 4,000 processes on separate machines](full-fan-in.md)

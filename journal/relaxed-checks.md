@@ -162,3 +162,17 @@ An independent model-run review compared these edits with the earlier tests.
 | `DamagedIndexTest.AfterSegmentsWereReused...` | Seven flipped bits instead of one, which could miss every live block. | The start now finds the damage more often than a read. |
 | `LateCopyTest.CachedBytesExpire...` | A peer's restart drops the cache, since an unrelated new server no longer does. | The same assertions. The new form was not seen to fail. |
 | `ConcurrentCreateTest`, `SmallBufferTest.AHandledSigterm...` | They wait longer for events, and signal only within the transfer. | As strict as before. |
+
+## With the fixes after 0.5.0
+
+Independent model-run reviews compared these edits with the earlier tests, unless the table says otherwise.
+
+| Test | Edit | Verdict |
+|---|---|---|
+| `IsolationTest.NewFilesLeaveOutAServerThatIsDown` | It checks only the stripes, since a failed-over server is now a spare of new files. | **Weaker.** The spare can block a size query after a second loss, which is a known issue. |
+| `ShardRebuildTest.WritesToNewFilesKeepMostOfTheirRate` | The write during the rebuild uses a client that already knows of the failover. | **Weaker.** It hides a delay of 0.2 s for a client that offers parity to that spare. |
+| `AnInterruptedCloseLeavesNoBufferedWrite` | Inverted, since it asserted a bug. | As strict. |
+| `SizeWatchTest.AClosedConnectionEndsTheWait` | Inverted too. | **Weaker:** it no longer closes a connection while a notice is pending. |
+| `AnAppendAfterALazyUnmountFollowsATruncate`, `SendfileReadsTheLastPageWithoutTheMountPoint` | None. | **Weaker:** the mount now keeps its files reachable, so they no longer run its fallback. |
+| `TheSecondOfTwoDrainsCopiesAFileThatWouldKeepOneDisk` | It adds its servers after the first drain. | As strict. |
+| `HiddenRenameRaceTest` | It removes the mount point after the unmount. Once, the mount did not exit, beside other programs that were creating mount namespaces. | No assertion changed. Not reviewed. |

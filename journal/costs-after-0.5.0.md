@@ -1,0 +1,24 @@
+# What the fixes after 0.5.0 cost
+
+7fcd0282 against e4c85051, which has the first version of each fix: three alternating runs on an otherwise idle host with 32 cores, with all storage in memory.
+Percentages are of 16 disks that the kernel caps at 100 MiB/s each. Each cell has the median and the range. Every workload verified its data.
+
+| Workload | 0.5.0 | With the fixes |
+|---|--:|--:|
+| `pwrite` of 4 MiB, % | 90.0 (87.7 to 90.6) | 90.6 (90.1 to 90.7) |
+| Its restart, % | 99.7 (99.7 to 99.9) | 99.8 (99.8 to 99.9) |
+| Strided writes of 47,008 bytes, % | 53.1 (47.1 to 53.6) | 49.8 (49.6 to 52.9) |
+| 128 ranks, writes of 128 KiB, % | 62.0 (59.8 to 62.1) | 61.2 (61.1 to 61.6) |
+| One rank, writes of 64 MiB, % | 38.0 (37.1 to 38.3) | **35.6** (35.2 to 36.7) |
+| libaio writes of 1 MiB, % | 85.0 (84.5 to 85.1) | 85.6 (83.2 to 86.8) |
+| A lone write of 4 KiB, ms | 1.52 (1.38 to 1.58) | 1.40 (1.35 to 1.42) |
+| Small files created a second | 651 (609 to 660) | 626 (613 to 635) |
+| Small files read a second | 814 (759 to 890) | 796 (752 to 855) |
+| `ls -l`, files a second | 487 (474 to 523) | **451** (445 to 452) |
+| `rm -r`, files a second | 204 (196 to 218) | **190** (190 to 212) |
+| Uncapped writes of 4 MiB, MiB/s | 4,205 (4,058 to 4,265) | 4,203 (3,744 to 4,210) |
+| Uncapped reads, MiB/s | 6,018 (5,868 to 6,148) | 6,051 (5,505 to 6,277) |
+
+The bold medians lie outside the range of 0.5.0, though the ranges of `rm -r` overlap. None was profiled. The likely cause for `ls -l` is the [check of the caller's system call](bugs/saved-state-outlives-its-call.md), which reads `/proc`.
+
+Not measured: separate machines, where etcd's latency under load may reach the threshold of the [new limit on users' calls](slow-etcd.md).
