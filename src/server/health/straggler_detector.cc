@@ -135,7 +135,10 @@ bool StragglerDetector::DecideBypass(std::uint64_t size) {
   const bool is_trial =
       load_.GetLoad().delay == Duration::zero() &&
       now - last_admission_time_ > std::min(kTrialTimeDivisor * delay, kMaxTrialInterval);
-  if (delay <= GetDelayLimit() || is_trial) {
+  // The location record of each handoff waits for the disk's current commit. Calls that all wait
+  // for a long one end together, and their next wave raises the peers' delay and thus the limit.
+  const bool has_short_queue = IsLimitedByLink() || load_.GetLoad().delay <= GetDelayLimit() / 3;
+  if ((has_short_queue && delay <= GetDelayLimit()) || is_trial) {
     last_admission_time_ = now;
     return false;
   }

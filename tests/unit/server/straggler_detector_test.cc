@@ -133,8 +133,10 @@ TEST_F(StragglerDetectorTest, SlowServerKeepsWhatItCanServeWithinThePeersDelay) 
   StartSlow();
   SetBacklog(4 * kMiB);
   EXPECT_FALSE(detector_.IsBacklogExcessive());
-  EXPECT_FALSE(detector_.DecideBypass(kChunkSize));
-  EXPECT_TRUE(detector_.DecideBypass(2 * kMiB));
+  EXPECT_TRUE(detector_.DecideBypass(kChunkSize)) << "the backlog is above a third of the limit";
+  SetBacklog(kMiB);
+  EXPECT_FALSE(detector_.DecideBypass(3 * kMiB + kChunkSize));
+  EXPECT_TRUE(detector_.DecideBypass(5 * kMiB));
 }
 
 TEST_F(StragglerDetectorTest, SlowLinkKeepsOnlyAShortQueue) {
