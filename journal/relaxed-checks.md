@@ -165,7 +165,7 @@ An independent model-run review compared these edits with the earlier tests.
 
 ## With the fixes after 0.5.0
 
-Independent model-run reviews compared these edits with the earlier tests, unless the table says otherwise.
+Independent model-run reviews compared these edits with the earlier tests.
 
 | Test | Edit | Verdict |
 |---|---|---|
@@ -175,4 +175,5 @@ Independent model-run reviews compared these edits with the earlier tests, unles
 | `SizeWatchTest.AClosedConnectionEndsTheWait` | Inverted too. | **Weaker:** it no longer closes a connection while a notice is pending. |
 | `AnAppendAfterALazyUnmountFollowsATruncate`, `SendfileReadsTheLastPageWithoutTheMountPoint` | None. | **Weaker:** the mount now keeps its files reachable, so they no longer run its fallback. |
 | `TheSecondOfTwoDrainsCopiesAFileThatWouldKeepOneDisk` | It adds its servers after the first drain. | As strict. |
-| `HiddenRenameRaceTest` | It removes the mount point after the unmount. Once, the mount did not exit, beside other programs that were creating mount namespaces. | No assertion changed. Not reviewed. |
+| `HiddenRenameRaceTest` | It removes the mount point after the unmount. Once, the mount did not exit, beside other programs that were creating mount namespaces. | No assertion is weaker. The old form fails whenever such a namespace exists. |
+| `SlowServerKeepsWhatItCanServeWithinThePeersDelay` | It follows the [new rule for the backlog](bugs/slow-disk-makes-calls-arrive-in-waves.md). | As strict for the total size. |

@@ -13,7 +13,7 @@ A write that was cancelled after its data had become durable also never reached 
 The first version also waited for a home that refused connections, so a write beside a dead server returned 2 s after its timeout, which `PartialFailureTest` found.
 An engine has at most one such fence in progress for each file and home.
 
-**Remaining.** A mount or library process that is killed, or cut off from the home, cannot wait. Neither can a library client whose last handle is destroyed.
+**Remaining.** A mount or library process that is killed, or cut off from the home, cannot wait. Four refused connections in a row, about 70 ms, count as that. Neither can a library client whose last handle is destroyed.
 No order of events can then be right: the kernel reports only that the page is dirty, so the mount cannot tell a store of the old value from a byte that the program has not touched, and a read may already have returned the new one.
 
 | Option for that case | Why it was not built |

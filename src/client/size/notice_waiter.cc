@@ -8,6 +8,9 @@ namespace {
 
 // A watcher drops its pages by itself if the server fails, within kNoticeTimeout.
 constexpr Duration kServerTimeout = 2 * kNoticeTimeout;
+// A home that refuses this many connections in a row is down. A wait for its restart would delay
+// the error of a write past its timeout.
+constexpr int kMaxConnectionErrorCount = 4;
 
 Task<> WaitAtServer(ServerPool& servers, FileId file, ServerId server) {
   EventLoop& loop = servers.loop();
@@ -33,12 +36,13 @@ Task<bool> FenceHome(ServerPool& servers, FileId file, ServerId home) {
   const FenceChangesRequest request{file};
   const TimePoint deadline = loop.Now() + kNoticeTimeout;
   co_await YieldToLoop(loop);
+  int connection_error_count = 0;
   for (int failure_count = 0; loop.Now() < deadline;) {
     const Result<FenceChangesReply> reply =
         co_await servers.GetLink(home).channel().Call(request, deadline);
     if (reply.ok()) co_return true;
-    // A new connection has failed too. Waiting for the home's restart would only delay the error.
-    if (failure_count > 0 && IsConnectionError(reply.status())) break;
+    connection_error_count = IsConnectionError(reply.status()) ? connection_error_count + 1 : 0;
+    if (connection_error_count == kMaxConnectionErrorCount) break;
     const TimePoint retry_time = loop.Now() + ComputeBackoff(loop, failure_count++);
     co_await SleepUntil(loop, std::min(deadline, retry_time));
   }

@@ -133,10 +133,11 @@ TEST_F(StragglerDetectorTest, SlowServerKeepsWhatItCanServeWithinThePeersDelay) 
   StartSlow();
   SetBacklog(4 * kMiB);
   EXPECT_FALSE(detector_.IsBacklogExcessive());
+  SetBacklog(2 * kMiB);
   EXPECT_TRUE(detector_.DecideBypass(kChunkSize)) << "the backlog is above a third of the limit";
-  SetBacklog(kMiB);
-  EXPECT_FALSE(detector_.DecideBypass(3 * kMiB + kChunkSize));
-  EXPECT_TRUE(detector_.DecideBypass(5 * kMiB));
+  SetBacklog(1536 * kKiB);
+  EXPECT_FALSE(detector_.DecideBypass(2560 * kKiB + kChunkSize));
+  EXPECT_TRUE(detector_.DecideBypass(4608 * kKiB));
 }
 
 TEST_F(StragglerDetectorTest, SlowLinkKeepsOnlyAShortQueue) {
