@@ -78,7 +78,7 @@ The copy of an applied write fails its comparisons, so writes looked like confli
 Both delays now grow with the last write's latency, by at most 1.6 s. On one host with etcd on loop devices of 25 IOPS, the services finished 8 calls for creates in 40 s before, and 1,199 after, copies included; neither run ended in that time.
 On machines the checkpoint now ends, but that run also lacked the preceding removal, and had the [cheaper failed batches](open-storms.md#a-failed-batch).
 
-**This is not solved.** Heartbeats still took 10 to 15 s, and servers logged 613 failed renewals in four minutes. A server sends a copy to the next service after 750 ms, the copies conflict on its lease's key, and it discards a reply after 5 s.
+**This was not solved in that release; see [the later work](slow-etcd.md).** Heartbeats still took 10 to 15 s, and servers logged 613 failed renewals in four minutes. A server sends a copy to the next service after 750 ms, the copies conflict on its lease's key, and it discards a reply after 5 s.
 The same adaptation in the metadata client is the next step. Even without copies, three transactions in sequence must take under half of a lease.
 
 ## The remaining misses

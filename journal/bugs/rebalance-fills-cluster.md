@@ -14,4 +14,6 @@ The copy now asks for the first eight holes of a block, and drops all zeros only
 
 **Cost.** One to eight queries of the source's servers for each block that has 32 aligned zeros. A file of records below 32 bytes can still grow, to 32 or 64 bytes for each record; its descriptors take as much.
 
+**Remaining.** In one run on a loaded host, the fullest server reached 88%, where half of the free space is 85%. No write failed. The job's own deleted checkpoints may account for that; it was not traced.
+
 **Tests.** `CopySpaceTest`.
