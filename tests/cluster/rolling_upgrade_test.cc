@@ -3,7 +3,7 @@
 
 #include "base/scope_exit.h"
 #include "cluster/daemon.h"
-#include "net/frame.h"
+#include "net/latest_format.h"
 #include "support/test_cluster.h"
 
 namespace stripeflow::test {
@@ -58,17 +58,17 @@ TEST_F(RollingUpgradeTest, JobsOfTheOldReleaseRunThroughAnUpgradeAndARollback) {
   RestartAndWait(Server(0), kNew);
   EXPECT_TRUE(IsOk(RunNew(kCheckpoint)));
   const nlohmann::json mixed = WaitForFormats({"upgrade-format", "--dry-run", "--json"});
-  EXPECT_EQ(mixed["common_format_version"], kWireFormatVersion);
+  EXPECT_EQ(mixed["common_format_version"], kLatestFormatVersion);
   EXPECT_EQ(mixed["outdated_processes"], (Arguments{"server-1", "server-2", "server-3"}));
   EXPECT_FALSE(RunNew({"upgrade-format"}).ok());
   RestartAndWait(Server(0), kOld);
 
   for (std::uint32_t id = 0; id < kServerCount; ++id) RestartAndWait(Server(id), kNew);
   EXPECT_EQ(WaitForFormats({"upgrade-format", "--dry-run", "--json"})["active_format_version"],
-            kWireFormatVersion);
+            kLatestFormatVersion);
   WaitForFormats({"upgrade-format", "--json"});
   EXPECT_EQ(WaitForFormats({"upgrade-format", "--dry-run", "--json"})["active_format_version"],
-            kWireFormatVersion + 1);
+            kLatestFormatVersion + 1);
   EXPECT_TRUE(IsOk(cluster_.Run(kCheckpoint)));
   is_done = true;
   jobs.get();

@@ -1,10 +1,12 @@
 #include "net/format_versions.h"
 
-#include "net/frame.h"
+#include "net/latest_format.h"
 
 namespace stripeflow {
 
 // Replaces the library's definition in `stripeflow_next`, which stands for the next release.
-FormatVersions GetSupportedFormatVersions() { return {kWireFormatVersion, kWireFormatVersion + 1}; }
+FormatVersions GetSupportedFormatVersions() {
+  return {kLatestFormatVersion, kLatestFormatVersion + 1};
+}
 
 }  // namespace stripeflow
