@@ -15,6 +15,9 @@ namespace {
 constexpr std::size_t kMaxIdleChannelCount = 128;
 // Per search. Every server may search at once, for a peer that has died.
 constexpr std::size_t kMaxRelayCandidateCount = 8;
+// A disconnect fails all calls of the channel, such as the passes that run through it. A short
+// timeout only shows that one of the two servers was late.
+constexpr Duration kMinSharedSilence = 10s;
 
 Status MakeUnknownServerError(ServerId server) {
   return MakeError(ENOTCONN, "server={} is not in the cluster view", server);
@@ -68,9 +71,24 @@ Task<Result<ByteVector>> PeerRouter::CallDirectly(ServerId server, MessageType t
   // After a partition, a new connection succeeds long before TCP retransmits on the old one. One
   // that is only slow may be delivering the reply to another call.
   const bool is_silent = channel->GetProgress().received_size == received_size;
-  if (reply.status().code() == ETIMEDOUT && is_silent) channel->Disconnect("a call timed out");
+  if (reply.status().code() == ETIMEDOUT && is_silent) {
+    // The table and this call hold the other references.
+    const bool has_other_calls = channel.use_count() > 2;
+    if (RecordSilence(server, received_size, timeout) >= kMinSharedSilence || !has_other_calls) {
+      silences_.erase(server);
+      channel->Disconnect("a call timed out");
+    }
+  }
   if (!channel->GetIdentity()) StartRouteCheck(server);
   co_return reply.status().WithContext(fmt::format("server={}", server));
+}
+
+Duration PeerRouter::RecordSilence(ServerId server, std::uint64_t received_size, Duration timeout) {
+  const Silence latest{received_size, loop_.Now() - timeout};
+  Silence& silence = silences_.try_emplace(server, latest).first->second;
+  if (silence.received_size != received_size || latest.start_time < silence.start_time)
+    silence = latest;
+  return loop_.Now() - silence.start_time;
 }
 
 Task<bool> PeerRouter::CanConnect(ServerId server, TimePoint deadline) {

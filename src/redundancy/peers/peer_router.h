@@ -32,6 +32,13 @@ class PeerRouter {
   Task<bool> CheckDisconnected(ServerId server, Duration duration);
 
  private:
+  struct Silence {
+    std::uint64_t received_size = 0;  // As in Channel::Progress.
+    TimePoint start_time;
+  };
+
+  // For a call that has timed out. Returns for how long the channel has been at `received_size`.
+  Duration RecordSilence(ServerId server, std::uint64_t received_size, Duration timeout);
   ServerId GetRelay(ServerId server) const;
   // Starts a route check whenever `channel` has received nothing for a quarter of a lease.
   Task<> MonitorChannel(ServerId server, const Channel& channel);
@@ -47,6 +54,7 @@ class PeerRouter {
   ChannelTable channels_;
   // By server, while its route check runs. kNoServer until that has found a relay.
   std::map<ServerId, ServerId> relays_;
+  std::map<ServerId, Silence> silences_;
   TaskScope route_checks_;
 };
 

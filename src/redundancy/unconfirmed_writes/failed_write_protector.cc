@@ -13,6 +13,7 @@ constexpr Duration kMaxConfirmationTimeout = 30s;
 constexpr Duration kRoundInterval = 2s;
 constexpr Duration kMaxRetryDelay = 16s;
 constexpr std::size_t kConcurrentFileCount = 16;
+constexpr std::size_t kConcurrentRegionCount = 16;
 
 }  // namespace
 
@@ -42,17 +43,32 @@ Task<> FailedWriteProtector::ProtectPeriodically() {
 }
 
 Task<> FailedWriteProtector::ProtectAdmittedFragments(TimePoint end_time) {
-  std::map<FileId, std::optional<Extent>> offsets;
+  std::map<FileId, OffsetsByRegion> offsets;
   for (const auto& [file, key] : unconfirmed_.ListAdmittedBefore(end_time)) {
-    AddToHull(offsets[file], {key.offset, 1});
+    AddToHull(offsets[file][key.offset / GetRegionSize(context_)], {key.offset, 1});
   }
   auto next_file = offsets.begin();
   const auto protect_next_file = [&](std::size_t /*index*/) -> Task<> {
-    const auto& [file, hull] = *next_file++;
-    const Status status = co_await ProtectOffsets(file, *hull, end_time);
-    if (status.ok()) unconfirmed_.ConfirmAdmittedBefore(file, end_time);
+    const auto& [file, regions] = *next_file++;
+    const bool is_protected = co_await ProtectRegions(file, regions, end_time);
+    if (is_protected) unconfirmed_.ConfirmAdmittedBefore(file, end_time);
   };
   co_await ForEachConcurrently(offsets.size(), kConcurrentFileCount, protect_next_file);
+}
+
+// A pass locks its whole range, and these go first. The writes may still be waiting for space, so a
+// request that spans all regions would stop the passes that free it.
+Task<bool> FailedWriteProtector::ProtectRegions(FileId file, const OffsetsByRegion& regions,
+                                                TimePoint change_time) {
+  bool is_protected = true;
+  auto next_region = regions.begin();
+  const auto protect_next_region = [&](std::size_t /*index*/) -> Task<> {
+    const Extent offsets = *next_region++->second;
+    const Status status = co_await ProtectOffsets(file, offsets, change_time);
+    is_protected &= status.ok();
+  };
+  co_await ForEachConcurrently(regions.size(), kConcurrentRegionCount, protect_next_region);
+  co_return is_protected;
 }
 
 Task<Status> FailedWriteProtector::ProtectRecentFiles(UnconfirmedFragments::VersionRange versions) {

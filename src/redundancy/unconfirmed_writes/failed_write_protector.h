@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "redundancy/unconfirmed_writes/unconfirmed_fragments.h"
 
 namespace stripeflow {
@@ -15,8 +17,12 @@ class FailedWriteProtector {
   bool HasBacklog() const;
 
  private:
+  using OffsetsByRegion = std::map<std::uint64_t, std::optional<Extent>>;
+
   Task<> ProtectPeriodically();
   Task<> ProtectAdmittedFragments(TimePoint end_time);
+  // Returns whether all `regions` are protected.
+  Task<bool> ProtectRegions(FileId file, const OffsetsByRegion& regions, TimePoint change_time);
   Task<Status> ProtectRecentFiles(UnconfirmedFragments::VersionRange versions);
   // Returns the hull of the first offsets of this home's fragments with one of `versions`.
   Task<Result<std::optional<Extent>>> FindOffsets(FileId file,
