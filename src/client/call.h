@@ -12,6 +12,7 @@
 #include "client/file_clock.h"
 #include "client/size/notice_waiter.h"
 #include "client/size/size_batcher.h"
+#include "client/size/size_lease_tracker.h"
 #include "client/write/staging.h"
 #include "client/write/write_batcher.h"
 #include "client/write/write_confirmer.h"
@@ -50,6 +51,7 @@ struct EngineFile {
   ReadStreamTable read_streams;
   std::uint64_t hole_size = 0;     // A lower bound, from the latest exact size query.
   std::int64_t write_time_ns = 0;  // The latest one in a size reply.
+  LeasedSize size_lease;           // See ClientEngine::WatchSize.
   // By home. Each truncate up to this version is in `known_size`, or will never commit.
   std::map<ServerId, Version> resolved_truncate_versions;
   std::map<ServerId, RecordedAppend> recorded_appends;  // By home.
@@ -74,6 +76,7 @@ struct EngineContext {
   LatencyEstimate data_latency;  // From the start of a slice with groups until it is durable.
   LatencyEstimate parity_handshake_latency;
   NoticeWaiter notice_waiter;
+  SizeLeaseTracker size_leases{meta};
   SizeBatcher size_batcher{servers.loop()};
 };
 
@@ -107,6 +110,7 @@ class Call {
   std::size_t GetParityCount() { return has_parity() ? servers().GetSettings().parity_count : 0; }
   KnownSize& known_size() const { return file_->known_size; }
   std::uint64_t& hole_size() const { return file_->hole_size; }
+  LeasedSize& size_lease() const { return file_->size_lease; }
   std::int64_t write_time_ns() const { return file_->write_time_ns; }
   // Takes the write time that a server has logged.
   void RecordWriteTime(std::int64_t time_ns);

@@ -188,9 +188,10 @@ std::int64_t ClientEngine::IssueFileTime(const EngineFilePtr& file) const {
   return file->clock->IssueTime(context_->meta.clock(), context_->meta.loop().Now());
 }
 
-Task<Result<std::uint64_t>> ClientEngine::WatchSize(EngineFilePtr file, TimePoint deadline) {
+Task<Result<std::uint64_t>> ClientEngine::WatchSize(EngineFilePtr file, TimePoint deadline,
+                                                    bool requests_lease) {
   Call call(*context_, std::move(file), "size query", deadline);
-  co_return co_await call.Run(size_watcher_->RunWatchSize(call));
+  co_return co_await call.Run(size_watcher_->RunWatchSize(call, requests_lease));
 }
 
 void ClientEngine::RenewSizeWatch(const EngineFilePtr& file, ServerId server) {

@@ -87,13 +87,18 @@ struct LeasedBytes {
   std::shared_ptr<const std::atomic<bool>> is_held;
 };
 
-// What a size query returns until `expiry`, while the file's record has `truncate_revision`.
+// What a size query returns while it is current, and the file's record has `truncate_revision`.
 struct LeasedSize {
+  // Whether it is the answer to a query that began no later than `now`. Thread-safe.
+  bool IsCurrent(TimePoint now) const { return now < expiry && !*is_recalled; }
+
   std::uint64_t size = 0;
   std::uint64_t hole_size = 0;  // A lower bound.
   std::int64_t write_time_ns = 0;
   std::int64_t truncate_revision = 0;
-  TimePoint expiry;
+  std::int64_t client_time_ns = 0;  // See SizeRequest.
+  TimePoint expiry = TimePoint::min();
+  std::shared_ptr<const std::atomic<bool>> is_recalled;
 };
 
 // An offset that is valid until the file's next truncate.
@@ -184,7 +189,10 @@ class ClientEngine {
   std::int64_t IssueFileTime(const EngineFilePtr& file) const;
   // GetSize, which also has the handler called once for the next change of the size. The watch
   // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.
-  Task<Result<std::uint64_t>> WatchSize(EngineFilePtr file, TimePoint deadline);
+  // With `requests_lease`, it may set the `size_lease` of `file`. While that is current, its size
+  // queries and its reads at the end ask no server, and start no watch.
+  Task<Result<std::uint64_t>> WatchSize(EngineFilePtr file, TimePoint deadline,
+                                        bool requests_lease = false);
   // Sends only that watch, to a `server` that has answered GetChanges.
   void RenewSizeWatch(const EngineFilePtr& file, ServerId server);
   // Has the handler, which must be set, called for each change in the next 2 s at `servers`.

@@ -77,6 +77,7 @@ class DataPath final : private RedundancyHost {
   ReportedTimeTable reported_times_;
   SealTable seals_;
   AppendTable appends_{loop_};
+  SizeLeaseTable size_leases_;
   SizeWatchTable size_watches_;
   RedundancyManager redundancy_;
   const ServerContext context_;

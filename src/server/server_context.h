@@ -33,6 +33,7 @@ struct ServerContext {
   ReportedTimeTable& reported_times;
   SealTable& seals;
   AppendTable& appends;
+  SizeLeaseTable& size_leases;
   SizeWatchTable& size_watches;
   RedundancyManager& redundancy;
   HealthMonitor& health;

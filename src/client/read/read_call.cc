@@ -123,7 +123,8 @@ Task<Result<std::uint64_t>> RunRead(Call& call, std::vector<ReadExtent> extents,
                                     BufferAccess access) {
   const std::uint64_t end = GetReadEnd(extents);
   for (;;) {
-    SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, end));
+    SF_CO_ASSIGN_OR_RETURN(const KnownSize known,
+                           co_await QuerySize(call, HasSizeLease(call) ? 0 : end));
     const NormalizedRead read = NormalizeReadExtents(extents, known.size);
     ReadCall attempt(call, read, known.truncate_revision, access);
     const Status status = co_await attempt.Run();

@@ -288,6 +288,25 @@ Task<Status> WaitForTruncate(Call& call, ServerId server, Revision revision, boo
   }
 }
 
+// Returns whether one round has found the exact size. Sets `lease` if all servers have granted one.
+Task<Result<bool>> RunLeaseRound(Call& call, LeasedSize& lease) {
+  const TimePoint start_time = call.loop().Now();
+  const std::int64_t sent_time_ns = GetLatestTime(call);
+  auto is_recalled = call.engine().size_leases.TrackLeases(call.file());
+  SizeRound round(call, kExactSize, /*allows_provisional=*/true, /*requests_leases=*/true);
+  SF_CO_ASSIGN_OR_RETURN(const bool is_consistent, co_await round.Run());
+  if (!is_consistent || !CoversLatestTime(call, sent_time_ns, start_time)) co_return false;
+  if (!round.HasAllLeases()) co_return true;
+  lease = {.size = call.known_size().size,
+           .hole_size = call.hole_size(),
+           .write_time_ns = call.write_time_ns(),
+           .truncate_revision = call.known_size().truncate_revision,
+           .client_time_ns = sent_time_ns,
+           .expiry = start_time + kReadLeaseTerm,
+           .is_recalled = std::move(is_recalled)};
+  co_return true;
+}
+
 }  // namespace
 
 Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size) {
@@ -301,6 +320,12 @@ Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size) {
   co_return call.known_size();
 }
 
+bool HasSizeLease(const Call& call) {
+  const LeasedSize& lease = call.size_lease();
+  return lease.IsCurrent(call.loop().Now()) && lease.size == call.known_size().size &&
+         lease.truncate_revision == call.known_size().truncate_revision;
+}
+
 Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
   call.known_size().Merge(revision, 0);
   const Result<SizeBatchReply::Entry> reply =
@@ -308,31 +333,35 @@ Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
   co_return reply.status();
 }
 
-Task<Result<std::uint64_t>> RunGetSize(Call& call) {
+Task<Result<std::uint64_t>> RunGetSize(Call& call, bool requests_lease) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const LeasedSize& lease = call.size_lease();
+  if (HasSizeLease(call) &&
+      CoversLatestTime(call, lease.client_time_ns, lease.expiry - kReadLeaseTerm)) {
+    co_return lease.size;
+  }
+  requests_lease = requests_lease && call.engine().size_leases.AreRecallsEnabled();
   for (;;) {
     const TimePoint start_time = call.loop().Now();
     const std::int64_t sent_time_ns = GetLatestTime(call);
-    SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
-    if (!CoversLatestTime(call, sent_time_ns, start_time)) continue;
+    if (std::exchange(requests_lease, false)) {
+      SF_CO_ASSIGN_OR_RETURN(const bool is_exact, co_await RunLeaseRound(call, call.size_lease()));
+      if (!is_exact) continue;
+    } else {
+      SF_CO_RETURN_IF_ERROR(co_await QuerySize(call, kExactSize));
+      if (!CoversLatestTime(call, sent_time_ns, start_time)) continue;
+    }
     call.file_clock().RecordLoad(FileClock::kServers, start_time);
-    co_return known.size;
+    co_return call.known_size().size;
   }
 }
 
 Task<Result<LeasedSize>> RunLeaseSize(Call& call) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
-  const TimePoint start_time = call.loop().Now();
-  const std::int64_t sent_time_ns = GetLatestTime(call);
-  SizeRound round(call, kExactSize, /*allows_provisional=*/true, /*requests_leases=*/true);
-  SF_CO_ASSIGN_OR_RETURN(const bool is_consistent, co_await round.Run());
-  if (!is_consistent || !round.HasAllLeases() || !CoversLatestTime(call, sent_time_ns, start_time))
-    co_return Status(EAGAIN, "the size is not leased");
-  co_return LeasedSize{.size = call.known_size().size,
-                       .hole_size = call.hole_size(),
-                       .write_time_ns = call.write_time_ns(),
-                       .truncate_revision = call.known_size().truncate_revision,
-                       .expiry = start_time + kReadLeaseTerm};
+  LeasedSize lease;
+  SF_CO_RETURN_IF_ERROR(co_await RunLeaseRound(call, lease));
+  if (!lease.IsCurrent(call.loop().Now())) co_return Status(EAGAIN, "the size is not leased");
+  co_return lease;
 }
 
 Task<Result<AppendPosition>> RunGetEndPosition(Call& call) {

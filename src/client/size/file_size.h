@@ -16,7 +16,10 @@ Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size);
 // Returns once `server` has applied the file's truncates up to `revision`.
 Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision);
 
-Task<Result<std::uint64_t>> RunGetSize(Call& call);
+// Whether the call's known size is exact without a query.
+bool HasSizeLease(const Call& call);
+
+Task<Result<std::uint64_t>> RunGetSize(Call& call, bool requests_lease = false);
 Task<Result<LeasedSize>> RunLeaseSize(Call& call);
 Task<Result<AppendPosition>> RunGetEndPosition(Call& call);
 Task<Status> RunTruncate(Call& call, std::uint64_t size, std::uint32_t uid);

@@ -10,6 +10,13 @@ constexpr Duration kMaxRoundTime = 10ms;
 // A round ends without one in this many replies.
 constexpr std::size_t kStragglerDivisor = 8;
 
+Task<Result<SizeBatchReply>> SendRequest(ServerLink& link, SizeBatchRequest batch,
+                                         StreamId recall_stream_id) {
+  if (recall_stream_id == 0) return link.channel().Call(batch, TimePoint::max());
+  const RecallableSizeBatchRequest request{std::move(batch), recall_stream_id};
+  return link.channel().Call(request, TimePoint::max());
+}
+
 }  // namespace
 
 Task<Result<SizeBatchReply::Entry>> SizeBatcher::Fetch(Call& call, ServerId server,
@@ -55,11 +62,15 @@ Task<> SizeBatcher::RunRounds() {
 Task<> SizeBatcher::SendBatch(Queue& queue) {
   SizeBatchRequest request;
   std::vector<decltype(Query::reply)> promises;
+  StreamId recall_stream_id = 0;
   for (; !queue.queries.empty() && promises.size() < kMaxSizeBatchCount;
        queue.queries.pop_front()) {
     const std::shared_ptr<Query> query = queue.queries.front().lock();
     if (!query) continue;
     if (query->call.before_size_query()) query->call.before_size_query()(queue.link);
+    SizeLeaseTracker& leases = query->call.engine().size_leases;
+    if (recall_stream_id == 0 && query->entry.requests_lease && leases.AreRecallsEnabled())
+      recall_stream_id = leases.OpenRecallStream(queue.link);
     request.entries.push_back(query->entry);
     promises.push_back(query->reply);
   }
@@ -67,7 +78,9 @@ Task<> SizeBatcher::SendBatch(Queue& queue) {
   Result<SizeBatchReply> reply = SizeBatchReply();
   if (!promises.empty()) {
     queue.is_sending = true;
-    reply = co_await queue.link.channel().Call(request, TimePoint::max());
+    Task<Result<SizeBatchReply>> call =
+        SendRequest(queue.link, std::move(request), recall_stream_id);
+    reply = co_await call;
     queue.is_sending = false;
     if (reply.ok()) queue.link.RecordReply();
   }

@@ -30,14 +30,14 @@ void SizeWatcher::SendSizeWatch(ServerLink& link, const EngineFile& file) {
   if (handler_) GetStream(link).SendWatch(MakeSizeWatch(file.handle.id, file.known_size));
 }
 
-Task<Result<std::uint64_t>> SizeWatcher::RunWatchSize(Call& call) {
+Task<Result<std::uint64_t>> SizeWatcher::RunWatchSize(Call& call, bool requests_lease) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   const WatchSize message = MakeSizeWatch(call.file(), call.known_size());
   // Each server receives the watch before the query, so a change shows in one of them.
   call.before_size_query() = [this, message](ServerLink& link) {
     if (handler_) GetStream(link).SendWatch(message);
   };
-  co_return co_await RunGetSize(call);
+  co_return co_await RunGetSize(call, requests_lease);
 }
 
 Task<Status> SizeWatcher::RunWatchPages(Call& call, std::vector<ServerId> servers,

@@ -13,7 +13,7 @@ class SizeWatcher {
   // See ClientEngine::SetSizeChangeHandler. Destroy this object before the links.
   void SetHandler(SizeChangeHandler handler);
   // Watches the file of `call` on its servers, and then returns its size.
-  Task<Result<std::uint64_t>> RunWatchSize(Call& call);
+  Task<Result<std::uint64_t>> RunWatchSize(Call& call, bool requests_lease);
   // See ClientEngine::RenewSizeWatch.
   void SendSizeWatch(ServerLink& link, const EngineFile& file);
   // See ClientEngine::WatchPages.

@@ -15,7 +15,7 @@ constexpr Duration kPollInterval = 50ms;
 // It must not follow a request in progress, which may be granted.
 Task<Status> ReleaseLocks(Shard& shard, std::shared_ptr<FileNode> node, LockHolders::Key owner,
                           SnapshotPtr snapshot) {
-  co_await node->write_behind.Drain();
+  co_await node->WaitUntilVisible();
   const LockHolders& holders = node->lock_holders;
   if (holders.FindDescriptors(owner) == snapshot && !holders.HasUnansweredRequest(owner)) {
     co_await ReleaseAllLocks(shard, *node, owner);

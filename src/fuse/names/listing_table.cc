@@ -89,7 +89,7 @@ void ListingTable::SaveSize(FileId file, const LeasedSize& size) {
 std::optional<LeasedSize> ListingTable::TakeSize(const FileInfo& file, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   const auto entry = sizes_.extract(file.id);
-  if (entry.empty() || now >= entry.mapped().expiry ||
+  if (entry.empty() || !entry.mapped().IsCurrent(now) ||
       entry.mapped().truncate_revision != file.last_truncate.revision) {
     return std::nullopt;
   }

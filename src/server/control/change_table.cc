@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kMinIdleTime = 100ms;
 // Readers delay the writes of a file by at most one term in this time.
 constexpr Duration kRefusalTime = 2s;
-// The same bound for listings. It exceeds a term, so a broken size lease is never extended.
-constexpr Duration kMinSizeIdleTime = kRefusalTime;
 
 }  // namespace
 
@@ -85,28 +83,6 @@ void ChangeTable::ReleaseLease(FileId file, std::uint64_t holder) {
   found->second.expiry = found->second.other_expiry;
 }
 
-bool ChangeTable::GrantSizeLease(FileId file) {
-  const TimePoint now = clock_.Now();
-  if (now >= next_removal_time_) RemoveExpiredLeases();
-  if (GetIdleTime(file) < kMinSizeIdleTime || size_leases_.size() >= kMaxLeasedFileCount) {
-    return false;
-  }
-  size_leases_[file] = {now, now + kMaxLeaseTime};
-  return true;
-}
-
-TimePoint ChangeTable::GetSizeLeaseExpiry(FileId file) const {
-  const auto found = size_leases_.find(file);
-  return found == size_leases_.end() ? TimePoint::min() : found->second.expiry;
-}
-
-TimePoint ChangeTable::GetBrokenSizeLeaseExpiry(FileId file) const {
-  const auto found = size_leases_.find(file);
-  const bool is_broken =
-      found != size_leases_.end() && clock_.Now() - GetIdleTime(file) >= found->second.grant_time;
-  return is_broken ? found->second.expiry : TimePoint::min();
-}
-
 ChangeTable::Entry& ChangeTable::UpdateEntry(FileId file) {
   const TimePoint now = clock_.Now();
   if (current_.entries.size() >= kMaxGenerationSize && !current_.entries.contains(file)) {
@@ -125,7 +101,6 @@ void ChangeTable::RemoveExpiredLeases() {
   std::erase_if(leases_, [now](const auto& entry) {
     return std::max(entry.second.expiry, entry.second.refusal_end) <= now;
   });
-  std::erase_if(size_leases_, [now](const auto& entry) { return entry.second.expiry <= now; });
   next_removal_time_ = now + kRefusalTime;
 }
 

@@ -40,12 +40,6 @@ class ChangeTable {
   bool GrantLease(FileId file, std::uint64_t holder);
   void ReleaseLease(FileId file, std::uint64_t holder);
 
-  // See SizeBatchReply. Returns false for a file that has changed recently.
-  bool GrantSizeLease(FileId file);
-  TimePoint GetSizeLeaseExpiry(FileId file) const;
-  // The same, but in the past unless the file has changed under the lease.
-  TimePoint GetBrokenSizeLeaseExpiry(FileId file) const;
-
  private:
   struct Entry {
     TimePoint change_time;
@@ -63,10 +57,6 @@ class ChangeTable {
     TimePoint other_expiry = TimePoint::min();
     TimePoint refusal_end = TimePoint::min();
   };
-  struct SizeLease {
-    TimePoint grant_time;  // Of the latest grant. The file had not changed under an earlier one.
-    TimePoint expiry;
-  };
   static constexpr std::size_t kMaxGenerationSize = 32768;
   static constexpr std::size_t kMaxLeasedFileCount = 65536;
 
@@ -77,7 +67,6 @@ class ChangeTable {
   Generation current_;  // It has every entry with a pending change.
   Generation previous_;
   std::unordered_map<FileId, Leases> leases_;
-  std::unordered_map<FileId, SizeLease> size_leases_;
   TimePoint next_removal_time_;
 };
 

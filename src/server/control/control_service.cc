@@ -304,10 +304,9 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   if (!state.damage_marks.empty() && state.GetTruncateRevision() < request.min_revision) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);
   }
-  const TimePoint size_lease_expiry = context_.changes.GetBrokenSizeLeaseExpiry(file);
-  if (size_lease_expiry > context_.loop.Now())
-    co_await SleepUntil(context_.loop, size_lease_expiry);
   SizeReply reply = context_.MakeSizeReply(file, summary);
+  if (!context_.size_leases.CheckReply(file, reply))
+    co_await context_.size_leases.WaitForRecalls(file, /*writer_session_id=*/0);
   reply.is_provisional = is_provisional;
   co_return reply;
 }

@@ -39,8 +39,10 @@ Task<Result<MigrationState>> UpdateMigration(const ServerContext& context, Sessi
   SF_CO_RETURN_IF_ERROR(co_await CommitRecord(context.loop, context.store, std::move(record)));
   // The copy must have the truncates that were committed before its migration began.
   if (request.update.IsSealed()) SF_CO_RETURN_IF_ERROR(co_await context.events.Synchronize());
-  // The copy may be written once this returns, and a sealed file gets no further read lease.
+  // The copy may be written once this returns, and a sealed file gets no further lease.
   const TimePoint lease_expiry = context.changes.RevokeLeases(request.file);
+  context.size_leases.RecallLeases(request.file);
+  co_await context.size_leases.WaitForRecalls(request.file, /*writer_session_id=*/0);
   if (lease_expiry > context.loop.Now()) co_await SleepUntil(context.loop, lease_expiry);
   SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context.store.GetFileState(request.file));
   context.seals.NoteState(request.file, state);

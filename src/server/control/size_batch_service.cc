@@ -6,7 +6,8 @@ namespace stripeflow {
 namespace {
 
 // It waits only for the index, so that no file delays the others.
-Task<SizeBatchReply::Entry> QueryFile(const ServerContext& context, SizeBatchRequest::Entry entry) {
+Task<SizeBatchReply::Entry> QueryFile(const ServerContext& context, const SessionPtr& session,
+                                      StreamId recall_stream_id, SizeBatchRequest::Entry entry) {
   const SizeRequest& query = entry.query;
   const SizeBatchReply::Entry refusal;
   if (query.append || !context.redundancy.IsCaughtUp() ||
@@ -17,17 +18,19 @@ Task<SizeBatchReply::Entry> QueryFile(const ServerContext& context, SizeBatchReq
   context.reported_times.RecordRequest(query);
   // The lookup follows the grant, so a mark that it misses finds the lease.
   const bool is_leased = entry.requests_lease && !context.redundancy.IsScanningAfterReturn() &&
-                         context.changes.GrantSizeLease(query.file);
+                         context.size_leases.GrantLease(query.file, session, recall_stream_id);
   const Result<FileSummary> summary = co_await context.store.GetFileSummary(query.file);
   if (!summary.ok() || summary->state.is_deleted || !summary->state.damage_marks.empty() ||
-      context.NeedsExistenceCheck(query.file, summary->state) ||
-      context.changes.GetBrokenSizeLeaseExpiry(query.file) > context.loop.Now()) {
+      context.NeedsExistenceCheck(query.file, summary->state)) {
     co_return refusal;
   }
-  co_return SizeBatchReply::Entry{context.MakeSizeReply(query.file, *summary), is_leased};
+  const SizeReply reply = context.MakeSizeReply(query.file, *summary);
+  if (!context.size_leases.CheckReply(query.file, reply)) co_return refusal;
+  co_return SizeBatchReply::Entry{reply, is_leased};
 }
 
-Task<Result<SizeBatchReply>> QueryFiles(const ServerContext& context, SizeBatchRequest request) {
+Task<Result<SizeBatchReply>> QueryFiles(const ServerContext& context, SessionPtr session,
+                                        StreamId recall_stream_id, SizeBatchRequest request) {
   SF_CO_RETURN_IF_ERROR(context.lease.Check());
   if (request.entries.size() > kMaxSizeBatchCount) {
     co_return MakeError(EINVAL, "entry_count={} exceeds {}", request.entries.size(),
@@ -35,7 +38,8 @@ Task<Result<SizeBatchReply>> QueryFiles(const ServerContext& context, SizeBatchR
   }
   std::vector<Task<SizeBatchReply::Entry>> queries;
   queries.reserve(request.entries.size());
-  for (const auto& entry : request.entries) queries.push_back(QueryFile(context, entry));
+  for (const auto& entry : request.entries)
+    queries.push_back(QueryFile(context, session, recall_stream_id, entry));
   SizeBatchReply reply;
   reply.entries = co_await WhenAll(std::move(queries));
   co_return reply;
@@ -45,8 +49,13 @@ Task<Result<SizeBatchReply>> QueryFiles(const ServerContext& context, SizeBatchR
 
 void RegisterSizeBatchHandler(const ServerContext& context) {
   context.service.HandleCalls<SizeBatchRequest>(
-      [&context](CallContext& /*call*/, SizeBatchRequest request) {
-        return QueryFiles(context, std::move(request));
+      [&context](CallContext& call, SizeBatchRequest request) {
+        return QueryFiles(context, call.session, /*recall_stream_id=*/0, std::move(request));
+      });
+  context.service.HandleCalls<RecallableSizeBatchRequest>(
+      [&context](CallContext& call, RecallableSizeBatchRequest request) {
+        return QueryFiles(context, call.session, request.recall_stream_id,
+                          std::move(request.batch));
       });
 }
 

@@ -8,9 +8,10 @@ namespace stripeflow {
 
 // The server has already waited for the previous read leases.
 SizeWatchTable::SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes,
-                               bool is_restart)
+                               SizeLeaseTable& size_leases, bool is_restart)
     : loop_(loop),
       changes_(changes),
+      size_leases_(size_leases),
       unknown_watch_expiry_(is_restart ? loop.Now() + kNoticeTimeout - kReadLeaseTerm
                                        : TimePoint::min()) {
   service.HandleFrames(WatchPages::kType, [this](const SessionPtr& session, const Frame& frame) {
@@ -46,6 +47,7 @@ bool SizeWatchTable::RenewWatch(FileId file, std::uint64_t session_id) {
 
 bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
                                  std::uint64_t writer_session_id) {
+  size_leases_.RecallLeases(file);
   auto entry = watches_.lower_bound({file, 0});
   while (entry != watches_.end() && entry->first.first == file) {
     const std::uint64_t session_id = entry->first.second;
@@ -98,8 +100,7 @@ void SizeWatchTable::SendNotice(FileId file, std::uint64_t session_id, const Wat
 Task<bool> SizeWatchTable::WaitForWatchers(FileId file, std::uint64_t writer_session_id,
                                            TimePoint deadline) {
   if (HasUnknownWatches()) co_await SleepUntil(loop_, unknown_watch_expiry_);
-  const TimePoint lease_expiry = changes_.GetSizeLeaseExpiry(file);
-  if (lease_expiry > loop_.Now()) co_await SleepUntil(loop_, lease_expiry);
+  co_await size_leases_.WaitForRecalls(file, writer_session_id);
   const NoticeList notices = ListPendingNotices(file, writer_session_id);
   for (const std::shared_ptr<Notice>& notice : notices) {
     if (notice->deadline <= loop_.Now()) continue;

@@ -9,6 +9,7 @@
 #include "net/service.h"
 #include "protocol/size_watch_messages.h"
 #include "server/control/change_table.h"
+#include "server/control/size_lease_table.h"
 
 namespace stripeflow {
 
@@ -25,7 +26,8 @@ class SizeWatchTable {
 
   // Registers the handlers of WatchSize, WatchPages and SizeNotice. After a restart, the watchers
   // of the previous incarnation count as silent.
-  SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes, bool is_restart);
+  SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes,
+                 SizeLeaseTable& size_leases, bool is_restart);
 
   using PageWatchHandler = Function<void(FileId file, std::uint64_t session_id)>;
   // `handler` runs for each new watch of pages, but not for its renewals.
@@ -35,7 +37,7 @@ class SizeWatchTable {
   bool RenewWatch(FileId file, std::uint64_t session_id);
   bool HasUnknownWatches() const { return loop_.Now() < unknown_watch_expiry_; }
 
-  // Call it once a change is visible. Returns HasPendingNotices.
+  // Call it once a change is visible. It also recalls the size leases. Returns HasPendingNotices.
   bool SendNotices(FileId file, SizeVersion version, std::uint64_t writer_session_id);
   // The same for changed bytes. `range` is as in SizeNotice.
   void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id,
@@ -51,7 +53,7 @@ class SizeWatchTable {
   }
   // Whether a change must not return to its caller before WaitForWatchers.
   bool HasPendingNotices(FileId file, std::uint64_t writer_session_id) const {
-    return HasUnknownWatches() || changes_.GetSizeLeaseExpiry(file) > loop_.Now() ||
+    return HasUnknownWatches() || size_leases_.HasPendingRecalls(file, writer_session_id) ||
            !ListPendingNotices(file, writer_session_id).empty();
   }
   // Returns false if a notice from before this call is still pending at `deadline`.
@@ -97,6 +99,7 @@ class SizeWatchTable {
 
   EventLoop& loop_;
   const ChangeTable& changes_;
+  SizeLeaseTable& size_leases_;
   TimePoint unknown_watch_expiry_;
   WatchMap watches_;
   WatchMap page_watches_;

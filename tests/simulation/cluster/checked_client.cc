@@ -148,9 +148,11 @@ void CheckedClient::CheckRead(TrackedFile& file, const Call& call,
   history_.Expect(file.oracle.CheckSize(query, minimum_size, maximum_size), call.description);
 }
 
-Task<Result<std::uint64_t>> CheckedClient::GetSize(TrackedFile& file, Duration timeout) {
+Task<Result<std::uint64_t>> CheckedClient::GetSize(TrackedFile& file, Duration timeout,
+                                                   bool requests_lease) {
   const Call call = StartCall("size", fmt::format("file={}", file.id()), timeout);
-  const Result<std::uint64_t> size = co_await engine_.GetSize(OpenFile(file), call.deadline);
+  const Result<std::uint64_t> size =
+      co_await engine_.WatchSize(OpenFile(file), call.deadline, requests_lease);
   FinishCall(call, size.status(), IsPermitted(file, size.status()));
   if (size.ok()) {
     spdlog::debug("#{}: size {}", call.start, *size);

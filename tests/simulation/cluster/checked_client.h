@@ -30,7 +30,8 @@ class CheckedClient {
   Task<Status> Extend(TrackedFile& file, std::uint64_t size, Duration timeout);
   // Returns the concatenation of the requested bytes that lie below the file size.
   Task<Result<ByteVector>> Read(TrackedFile& file, std::vector<Extent> extents, Duration timeout);
-  Task<Result<std::uint64_t>> GetSize(TrackedFile& file, Duration timeout);
+  Task<Result<std::uint64_t>> GetSize(TrackedFile& file, Duration timeout,
+                                      bool requests_lease = false);
 
   // Of all clients together, one namespace call may be in progress. 0 selects a default layout.
   Task<Result<TrackedFile*>> Create(std::string name, std::uint32_t stripe_size,
