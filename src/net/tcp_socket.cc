@@ -37,12 +37,11 @@ bool SetOption(int descriptor, const SocketOption& option) {
 // BBR takes a busy receiver for a slow link, and then pauses for tens of milliseconds after each
 // large segment (journal/loopback-stalls.md). Loopback has no congestion, so it uses Reno, which
 // does not pace and which every process may select. Other paths keep the site's algorithm.
-bool AvoidPacingStalls(int descriptor, const SocketAddress& address) {
-  if (!address.IsLoopback()) return SetOption(descriptor, {IPPROTO_TCP, TCP_MAXSEG, 16 * kKiB});
+void AvoidPacingStalls(int descriptor, const SocketAddress& address) {
+  if (!address.IsLoopback()) return;
   constexpr std::string_view kAlgorithm = "reno";
   // Only speed depends on it, and some sandboxes do not have the option.
   ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
-  return true;
 }
 
 msghdr MakeMessage(std::span<const iovec> buffers) {
@@ -70,7 +69,7 @@ Result<FileDescriptor> OpenTcpSocket(const SocketAddress& address) {
   if (!SetOption(descriptor.get(), kMaxRetransmissionTimeout) && errno != ENOPROTOOPT) {
     return MakeSystemError("setsockopt");
   }
-  if (!AvoidPacingStalls(descriptor.get(), address)) return MakeSystemError("setsockopt");
+  AvoidPacingStalls(descriptor.get(), address);
   return descriptor;
 }
 

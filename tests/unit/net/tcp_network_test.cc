@@ -1,9 +1,12 @@
 #include "net/tcp_network.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <pthread.h>
 
 #include "base/scope_exit.h"
+#include "net/tcp_socket.h"
 
 namespace stripeflow {
 namespace {
@@ -33,6 +36,20 @@ TEST(TcpNetworkTest, LookupWithoutAThreadIsAnError) {
   SetDefaultStackSize(std::size_t{1} << 60);
   EXPECT_THAT(network->Connect("localhost:1").status().message(),
               testing::HasSubstr("cannot look up localhost:1: cannot start the thread"));
+}
+
+int GetMaxSegmentSize(const FileDescriptor& socket) {
+  int size = 0;
+  socklen_t option_size = sizeof(size);
+  EXPECT_EQ(::getsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &size, &option_size), 0);
+  return size;
+}
+
+// Neither socket is bound or connected.
+TEST(TcpNetworkTest, OnlyThePathLimitsTheSegmentSize) {
+  const FileDescriptor plain_socket(::socket(AF_INET, SOCK_STREAM, 0));
+  const SocketAddress address = *ResolveAddress("0.0.0.0:0", /*allows_lookup=*/false);
+  EXPECT_EQ(GetMaxSegmentSize(*OpenTcpSocket(address)), GetMaxSegmentSize(plain_socket));
 }
 
 }  // namespace
