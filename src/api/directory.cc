@@ -245,7 +245,7 @@ Status Directory::SetAttributes(std::string_view path, const AttributeUpdate& up
     };
     const Result<FileInfo> updated = state_->Run<Result<FileInfo>>(set);
     Status status = updated.status();
-    if (updated.ok() && update.mode) {
+    if (updated.ok() && (update.mode || update.gid)) {
       status = state_->Run<Status>([&](IoThread& thread) {
         return thread.engine().AnnounceMode(*updated, state_->GetDeadline());
       });

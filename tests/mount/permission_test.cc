@@ -226,6 +226,34 @@ TEST_F(PermissionTest, ChownAndAUsersTruncateByPathClearThePrivilegeBits) {
   EXPECT_EQ(get_mode_after([&] { return ::chown(path.c_str(), -1, kGroup); }), 06777);
 }
 
+TEST_F(PermissionTest, OnlyAUserOutsideItsGroupClearsTheSetGroupIdBitOfADataFile) {
+  const std::string path = GetPath("file");
+  const std::string second_path = GetSecondPath("file");
+  WriteWholeFile(second_path, "text");
+  const FileDescriptor file = OpenFile(path, O_WRONLY);
+  const std::function<int()> changes[] = {
+      [&] { return TryWriteAt(file, 0, "x"); },
+      [&] { return TryWriteAt(file, 0, std::string(kMiB, 'x')); },
+      [&] { return GetErrno(::ftruncate(file.get(), 1)); },
+      [&] { return GetErrno(::truncate(path.c_str(), 1)); }};
+  for (const auto& change : changes) {
+    SCOPED_TRACE(&change - changes);
+    ASSERT_EQ(::chown(second_path.c_str(), 0, kSupplementaryGroup), 0);
+    ASSERT_EQ(::chmod(second_path.c_str(), 02666), 0);
+    EXPECT_EQ(RunAsUser(change), 0);
+    EXPECT_EQ(GetAttributes(second_path).st_mode & ALLPERMS, 02666);
+    ASSERT_EQ(::chown(second_path.c_str(), 0, 0), 0);
+    EXPECT_EQ(change(), 0);
+    EXPECT_EQ(GetAttributes(second_path).st_mode & ALLPERMS, 02666);
+    EXPECT_EQ(RunAsUser(change), 0);
+    EXPECT_EQ(GetAttributes(second_path).st_mode & ALLPERMS, 0666);
+  }
+  ASSERT_EQ(::chown(second_path.c_str(), kUser, 0), 0);
+  ASSERT_EQ(::chmod(second_path.c_str(), 02666), 0);
+  EXPECT_EQ(RunAsUser([&] { return GetErrno(::chown(path.c_str(), -1, kGroup)); }), 0);
+  EXPECT_EQ(GetAttributes(second_path).st_mode & ALLPERMS, 0666);
+}
+
 TEST_F(PermissionTest, ClearingThePrivilegeBitsKeepsAConcurrentChmod) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   const FileDescriptor other = OpenFile(GetSecondPath("file"), O_RDONLY);

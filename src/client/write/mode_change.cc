@@ -2,6 +2,7 @@
 
 #include "client/connections/server_request.h"
 #include "client/file_queries.h"
+#include "protocol/permissions.h"
 
 namespace stripeflow::client {
 namespace {
@@ -20,6 +21,11 @@ std::optional<Caller> FindClearingWriter(const Call& call) {
 
 }  // namespace
 
+std::uint32_t GetBitsClearedByWriter(const FileInfo& file, const Caller& writer) {
+  return MaySetGroupId(writer, file) ? GetBitsClearedByMember(file.mode)
+                                     : GetPrivilegeBits(file.mode);
+}
+
 std::shared_ptr<const void> ModeTracker::AddWriter(WriterQuery query) {
   const std::scoped_lock lock(mutex_);
   const auto position = writers_.insert(writers_.end(), Writer{std::move(query)});
@@ -35,9 +41,11 @@ void ModeTracker::RecordChange(TimePoint time) {
   change_time_ = std::max(change_time_, time);
 }
 
-void ModeTracker::RecordMode(std::uint32_t mode, TimePoint start_time) {
+void ModeTracker::RecordMode(std::uint32_t mode, std::uint32_t gid, TimePoint start_time) {
   const std::scoped_lock lock(mutex_);
-  if (GetPrivilegeBits(mode) == 0) clear_time_ = std::max(clear_time_, start_time);
+  if (GetBitsClearedByMember(mode) != 0 || start_time < clear_time_) return;
+  clear_time_ = start_time;
+  set_group_id_ = (mode & S_ISGID) != 0 ? std::optional(gid) : std::nullopt;
 }
 
 bool ModeTracker::MayHaveNewBits() const {
@@ -47,10 +55,13 @@ bool ModeTracker::MayHaveNewBits() const {
 
 std::optional<Caller> ModeTracker::FindClearingWriter() {
   const std::scoped_lock lock(mutex_);
-  if (change_time_ <= clear_time_) return std::nullopt;
+  const bool is_mode_known = change_time_ <= clear_time_;
+  if (is_mode_known && !set_group_id_) return std::nullopt;
   for (Writer& writer : writers_) {
     if (writer.query) writer.caller = std::exchange(writer.query, nullptr)();
-    if (writer.caller) return writer.caller;
+    if (!writer.caller) continue;
+    if (!is_mode_known || !MaySetGroupId(*writer.caller, FileInfo{.gid = *set_group_id_}))
+      return writer.caller;
   }
   return std::nullopt;
 }
@@ -71,21 +82,24 @@ void RecordModeAge(Call& call, std::optional<std::uint64_t> age_us) {
 bool MustClearPrivilegeBits(const Call& call) { return FindClearingWriter(call).has_value(); }
 
 Task<Status> ClearPrivilegeBits(Call& call) {
-  const std::optional<Caller> writer = FindClearingWriter(call);
+  std::optional<Caller> writer = FindClearingWriter(call);
   if (!writer) co_return Status();
   MetaClient& meta = call.engine().meta;
   const TimePoint start_time = call.loop().Now();
   const LookupRequest lookup{.path = {.base = call.file()}};
   Result<FileInfo> info = co_await meta.Call(lookup, call.deadline());
-  while (info.ok() && GetPrivilegeBits(info->mode) != 0) {
-    SetAttributesRequest update{.file = info->id, .caller = *writer};
-    update.mode = info->mode & ~GetPrivilegeBits(info->mode);
+  while (info.ok()) {
+    call.mode_tracker()->RecordMode(info->mode, info->gid, start_time);
+    // That writer may be in the file's group, unlike another one.
+    if (std::optional<Caller> other = FindClearingWriter(call)) writer = std::move(other);
+    const std::uint32_t bits = GetBitsClearedByWriter(*info, *writer);
+    if (bits == 0) break;
+    SetAttributesRequest update{.file = info->id, .mode = info->mode & ~bits, .caller = *writer};
     update.expected_permission_version = info->permission_version;
     info = co_await meta.Call(update, call.deadline());
     if (info.status().code() == kPreconditionError)
       info = co_await meta.Call(lookup, call.deadline());
   }
-  if (info.ok()) call.mode_tracker()->RecordMode(info->mode, start_time);
   co_return info.status();
 }
 

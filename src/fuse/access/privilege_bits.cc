@@ -35,11 +35,16 @@ Task<Status> ClearPrivilegeBits(Shard& shard, const Request& request, FileNode& 
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(node.id));
   if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
   node.RecordModeQuery(start_time);
-  if (client::GetPrivilegeBits(info.mode) == 0) co_return Status();
+  if (client::GetPrivilegeBits(info.mode) == 0 ||
+      client::GetBitsClearedByWriter(info, DescribeCaller(request.caller())) == 0) {
+    co_return Status();
+  }
   const Result<FileInfo> updated =
       co_await ChangeOwner(shard, request, info, std::nullopt, std::nullopt);
-  if (updated.ok()) node.UpdatePermissions(*updated);
-  co_return updated.status();
+  SF_CO_RETURN_IF_ERROR(updated);
+  node.UpdatePermissions(*updated);
+  node.RecordModeQuery(start_time);
+  co_return Status();
 }
 
 Task<Result<FileInfo>> ChangeOwner(Shard& shard, const Request& request, FileInfo info,
@@ -49,18 +54,24 @@ Task<Result<FileInfo>> ChangeOwner(Shard& shard, const Request& request, FileInf
       .file = info.id, .uid = uid, .gid = gid, .caller = DescribeCaller(request.caller())};
   while (true) {
     const std::uint32_t bits =
-        info.type == FileType::kRegular ? client::GetPrivilegeBits(info.mode) : 0;
+        info.type == FileType::kRegular ? client::GetBitsClearedByWriter(info, *update.caller) : 0;
     update.mode = bits != 0 ? std::optional(info.mode & ~bits) : std::nullopt;
     update.expected_permission_version = info.permission_version;
     Result<FileInfo> updated = co_await shard.link().CallMeta(update);
+    // A set-group-ID bit that remains now concerns other writers.
+    if (updated.ok() && gid) {
+      SF_CO_RETURN_IF_ERROR(
+          co_await shard.link().engine().AnnounceMode(*updated, shard.link().GetDeadline()));
+    }
     if (updated.status().code() != kPreconditionError) co_return updated;
     SF_CO_ASSIGN_OR_RETURN(info, co_await shard.link().LookUpFile(update.file));
   }
 }
 
 bool MayHavePrivilegeBits(const FileNode& node) {
-  return client::GetPrivilegeBits(node.permissions().mode) != 0 ||
-         node.file->mode_tracker->MayHaveNewBits();
+  return client::GetBitsClearedByMember(node.permissions().mode) != 0 ||
+         node.file->mode_tracker->MayHaveNewBits() ||
+         node.file->mode_tracker->FindClearingWriter().has_value();
 }
 
 }  // namespace stripeflow::mount

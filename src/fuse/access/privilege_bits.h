@@ -19,7 +19,8 @@ Task<Status> ClearPrivilegeBits(Shard& shard, const Request& request, FileNode& 
 Task<Result<FileInfo>> ChangeOwner(Shard& shard, const Request& request, FileInfo info,
                                    std::optional<std::uint32_t> uid,
                                    std::optional<std::uint32_t> gid);
-// Whether the mode that the mount knows has such bits, or may be outdated.
+// Whether the mode that the mount knows has bits that a registered writer clears, or may be
+// outdated.
 bool MayHavePrivilegeBits(const FileNode& node);
 
 }  // namespace stripeflow::mount

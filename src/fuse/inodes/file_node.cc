@@ -163,7 +163,7 @@ bool FileNode::UpdatePermissions(const FileInfo& info) {
 
 void FileNode::RecordModeQuery(TimePoint start_time) {
   lookup_time = std::max(lookup_time, start_time);
-  file->mode_tracker->RecordMode(permissions_.mode, start_time);
+  file->mode_tracker->RecordMode(permissions_.mode, permissions_.gid, start_time);
 }
 
 bool FileNode::MayKernelLackPermissions() const {
