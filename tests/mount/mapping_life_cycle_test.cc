@@ -182,6 +182,19 @@ TEST_F(MappedFileTest, MsyncAfterARestartEndsBetweenAnotherMountsBufferedWrites)
   EXPECT_EQ(result.get(), 0);
 }
 
+TEST_F(MappedFileTest, AWriteBackKeepsAModificationTimeThatWasSetAfterTheStore) {
+  WriteAt(file_, 0, "old");
+  SharedMapping mapping(file_, 3, kReadWrite);
+  mapping.Store(0, "new");
+  const timespec times[] = {{1000, 0}, {1000, 0}};
+  ASSERT_EQ(::futimens(file_.get(), times), 0);
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_EQ(GetAttributes(GetSecondPath("file")).st_mtime, 1000);
+  mapping.Store(0, "end");
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_GT(GetAttributes(GetSecondPath("file")).st_mtime, 1000);
+}
+
 TEST_F(MappedFileTest, AnUnlockOrDowngradePublishesStores) {
   WriteAt(file_, 0, "a");
   const std::array<const FileDescriptor*, 2> files = {&file_, &other_};

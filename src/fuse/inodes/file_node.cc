@@ -142,9 +142,13 @@ void FileNode::ApplyWriteTimes(std::int64_t buffered_time_ns, FileInfo& info) co
 
 Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
                                                SetAttributesRequest request) {
-  // A buffered write would log a later time.
-  if (request.modification_time_ns) co_await write_behind.Drain();
-  if (request.modification_time_ns) co_await link_.engine().LoadWriteTime(file);
+  if (request.modification_time_ns) {
+    // Each of these would log a later time.
+    co_await WriteBackStores({});
+    co_await mapped_pages.SecureStores();
+    co_await write_behind.Drain();
+    co_await link_.engine().LoadWriteTime(file);
+  }
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
   request.call_time_ns = link_.engine().IssueFileTime(file);
   Result<FileInfo> info = co_await link_.SetAttributes(caller, request, permissions_);
