@@ -254,6 +254,30 @@ TEST_F(ExtendedAttributeTest, AChangeOfAnAclAppliesUnderANewName) {
   EXPECT_EQ(OpenAsUser(GetPath("new-given/file"), O_RDONLY), EACCES);
 }
 
+TEST_F(ExtendedAttributeTest, AChangeOfAnAclAppliesUnderANewNameAfterManyOtherLookups) {
+  constexpr int kFileCount = 4500;  // A shard evicts its unused nodes at every 2,048 new ones.
+  const TestMount reader(cluster(), {"--threads", "1"});
+  const auto for_each_file = [&](const std::function<void(std::string)>& function) {
+    constexpr int kThreadCount = 16;
+    std::vector<std::jthread> threads;
+    for (int first = 0; first < kThreadCount; ++first) {
+      threads.emplace_back([&, first] {
+        for (int index = first; index < kFileCount; index += kThreadCount)
+          function(std::to_string(index));
+      });
+    }
+  };
+  for_each_file([&](const std::string& name) { OpenFile(GetPath(name), O_WRONLY | O_CREAT); });
+  WriteWholeFile(GetPath("old"), "");
+  ASSERT_EQ(SetAttribute(GetPath("old"), kAccessAcl, MakeAcl(0644, 6)), 0);
+  const FileDescriptor inode_reference = OpenFile(reader.GetPath("old"), O_PATH);
+  ASSERT_NE(GetAttribute(reader.GetPath("old"), kAccessAcl), MakeAcl(0644, 0));
+  ASSERT_EQ(SetAttribute(GetPath("old"), kAccessAcl, MakeAcl(0644, 0)), 0);
+  fs::rename(GetPath("old"), GetPath("new"));
+  for_each_file([&](const std::string& name) { GetAttributes(reader.GetPath(name)); });
+  EXPECT_EQ(GetAttribute(reader.GetPath("new"), kAccessAcl), MakeAcl(0644, 0));
+}
+
 TEST_F(ExtendedAttributeTest, ANewOwnerCanSetTheAclInItsFirstCall) {
   fs::create_directory(GetPath("directory"));
   const FileDescriptor file = OpenFile(GetPath("file"));

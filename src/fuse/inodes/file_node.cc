@@ -186,10 +186,19 @@ Task<> FileNode::RefreshKernelPermissions() {
 ExtendedAttributes FileNode::PrepareAclReply() {
   ExtendedAttributes acls = ListAcls(permissions_);
   if (!oldest_acl_reply_) oldest_acl_reply_ = acls;
+  may_kernel_have_acl_ = true;
   return acls;
 }
 
+bool FileNode::DropKernelAcl() {
+  if (!std::exchange(may_kernel_have_acl_, false)) return false;
+  kernel_size.DiscardPendingReplies();
+  may_have_discarded_lookup_ = true;
+  return true;
+}
+
 bool FileNode::TakeAclChange() {
+  if (std::exchange(may_have_discarded_lookup_, false) && have_permissions_changed_) return true;
   if (!oldest_acl_reply_ || *oldest_acl_reply_ == ListAcls(permissions_)) return false;
   oldest_acl_reply_.reset();
   return true;

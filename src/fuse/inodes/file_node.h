@@ -140,7 +140,10 @@ class FileNode {
   Task<> RefreshKernelPermissions();
   // Returns the ACL for a getxattr reply, which the kernel may cache.
   ExtendedAttributes PrepareAclReply();
-  // Returns true once if such a reply has become outdated.
+  // Makes the kernel drop that ACL. Returns false if it cannot have one. Otherwise the node must
+  // stay for the lookups in progress, whose replies the kernel then discards.
+  bool DropKernelAcl();
+  // Returns true once if such a reply has become outdated, or DropKernelAcl may hide a change.
   bool TakeAclChange();
   // Returns EACCES if a change that the kernel may have missed forbids an open with `flags`.
   Status RecheckOpen(const fuse_ctx& caller, int flags) const;
@@ -185,6 +188,8 @@ class FileNode {
   Permissions permissions_;
   bool have_permissions_changed_ = false;
   std::optional<ExtendedAttributes> oldest_acl_reply_;
+  bool may_kernel_have_acl_ = false;
+  bool may_have_discarded_lookup_ = false;
   std::uint64_t refreshed_permission_version_ = 0;
   // An open that the kernel has allowed by an old mode may then arrive at any time.
   bool has_permission_refresh_failed_ = false;

@@ -24,7 +24,10 @@ Result<std::shared_ptr<FileNode>> FileTable::UpdateNode(const FileInfo& info) {
   std::shared_ptr<FileNode> node = Find(info.id);
   if (!node) {
     if (nodes_.size() >= eviction_threshold_) {
-      std::erase_if(nodes_, [](const auto& entry) { return entry.second.use_count() == 1; });
+      std::erase_if(nodes_, [](const auto& entry) {
+        // The kernel keeps the inode, and the lookup of a new name keeps its ACL.
+        return entry.second.use_count() == 1 && !entry.second->DropKernelAcl();
+      });
       eviction_threshold_ = nodes_.size() + kMaxCachedCount;
     }
     SF_ASSIGN_OR_RETURN(EngineFilePtr file, link_.engine().OpenFile({info.id, info.layout}));

@@ -20,6 +20,8 @@ class FileTable {
   std::shared_ptr<FileNode> Find(FileId id) const;
   // Returns the node of the regular file `info`, which is created if necessary.
   Result<std::shared_ptr<FileNode>> Update(const FileInfo& info);
+  // The same, if an open may follow without a size query.
+  Result<std::shared_ptr<FileNode>> UpdateNode(const FileInfo& info);
   // Asks the metadata service if the file is not cached.
   Task<Result<std::shared_ptr<FileNode>>> Load(FileId id);
   const NodeMap& open_nodes() const { return open_nodes_; }
@@ -39,8 +41,6 @@ class FileTable {
 
  private:
   static constexpr std::size_t kMaxCachedCount = 2048;
-
-  Result<std::shared_ptr<FileNode>> UpdateNode(const FileInfo& info);
 
   ClusterLink& link_;
   KernelAccess kernel_;

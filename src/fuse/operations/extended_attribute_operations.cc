@@ -54,13 +54,16 @@ Task<Result<ExtendedAttributesReply>> FetchAttributes(Shard& shard, const Reques
 Task<Status> GetAcl(Shard& shard, Request& request, FileId id, std::string name,
                     std::size_t max_size) {
   ExtendedAttributes attributes;
-  if (const std::shared_ptr<FileNode> node = shard.files().Find(id)) {
-    attributes = node->PrepareAclReply();
-  } else {
+  std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (!node) {
     SF_CO_ASSIGN_OR_RETURN(auto reply, co_await FetchAttributes(shard, request, id));
     attributes = std::move(reply.attributes);
+    // Only a node records that the kernel has the ACL.
+    if (reply.file.type == FileType::kRegular) {
+      SF_CO_ASSIGN_OR_RETURN(node, shard.files().UpdateNode(reply.file));
+    }
   }
-  ReplyAttribute(request, attributes, name, max_size);
+  ReplyAttribute(request, node ? node->PrepareAclReply() : attributes, name, max_size);
   co_return Status();
 }
 
