@@ -134,9 +134,11 @@ Status Mount::MountSession() {
                  .hidden_directory = hidden_mount_->path(),
                  .hidden_mount = hidden_mount_->token(),
                  .flush_takes_lock = kernel.flush_takes_lock};
+  UnfinishedWriteTable::Get();  // The child shares it.
   abort_process_.emplace(
       connection_.device,
       DeadMountService{connection_.descriptor, buffers_->buffer_size(),
+                       std::bind_front(MarkUnfinishedFiles, options_),
                        std::bind_front(ReportCallOnDeadMount, options_.mount_point)});
   const Status status =
       backing.ok() ? (*backing)->Start(connection_.descriptor, *buffers_) : backing.status();

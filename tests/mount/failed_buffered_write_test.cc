@@ -89,5 +89,47 @@ TEST_F(FailedBufferedWriteTest, AMountThatWasCutOffLeavesARewrittenFileAlone) {
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), 0);
 }
 
+using KilledMountTest = WriteBehindFixture;
+
+TEST_F(KilledMountTest, OnlyAFileWithUnfinishedWritesGetsNoNewName) {
+  WriteWholeFile(GetSecondPath("state"), "old");
+  const FileDescriptor complete = OpenFile(GetPath("complete"), O_WRONLY | O_CREAT);
+  WriteAt(complete, 0, "new");
+  ASSERT_EQ(::fsync(complete.get()), 0);
+  FileDescriptor partial = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
+  const ProcessName parity_server = FindParityServer("partial");
+  cluster().Pause(parity_server);
+  WriteAt(partial, 0, "new");
+  first_mount().Kill();
+  cluster().Resume(parity_server);
+  EXPECT_NE(::close(partial.Release()), 0);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("state")), "old");
+  EXPECT_EQ(TryRename(GetSecondPath("complete"), GetSecondPath("state")), 0);
+}
+
+TEST_F(KilledMountTest, ACloseInProgressReturnsOnlyOnceTheFileIsMarked) {
+  WriteWholeFile(GetSecondPath("state"), "old");
+  OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
+  const ProcessName parity_server = FindParityServer("partial");
+  const std::string marker = cluster().GetScratchPath("written");
+  ChildProcess writer([&] {
+    FileDescriptor file = OpenFile(GetPath("partial"), O_WRONLY);
+    cluster().Pause(parity_server);
+    WriteAt(file, 0, "new");
+    WriteWholeFile(marker, "");
+    return GetErrno(::close(file.Release()));
+  });
+  ASSERT_TRUE(WaitUntil([&] { return ::unlink(marker.c_str()) == 0; }));
+  ASSERT_EQ(writer.Wait(300ms), -1);
+  cluster().Pause(Meta(0));
+  first_mount().Kill();
+  EXPECT_EQ(writer.Wait(300ms), -1);
+  cluster().Resume(Meta(0));
+  cluster().Resume(parity_server);
+  EXPECT_GT(writer.Wait(), 0);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
+}
+
 }  // namespace
 }  // namespace stripeflow::test

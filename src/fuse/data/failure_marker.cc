@@ -1,5 +1,10 @@
 #include "fuse/data/failure_marker.h"
 
+#include <algorithm>
+#include <deque>
+
+#include "net/epoll_loop.h"
+#include "net/tcp_network.h"
 #include "protocol/extended_attribute_messages.h"
 
 namespace stripeflow::mount {
@@ -8,9 +13,16 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 constexpr std::int64_t kClockMarginNs = std::chrono::nanoseconds(500ms).count();
 
+Task<> StopWhenStored(EpollLoop& loop, std::deque<FailureMarker>& markers) {
+  for (FailureMarker& marker : markers) co_await marker.WaitUntilStored();
+  loop.Stop();
+}
+
 }  // namespace
 
-void FailureMarker::RecordFailure(Status failure, WriteOrigin origin) {
+void FailureMarker::RecordFailure(Status failure, WriteOrigin origin,
+                                  UnfinishedWriteTable::EntryPtr entry) {
+  entry_ = std::move(entry);
   origin_ = {std::max(origin_.truncate_revision, origin.truncate_revision),
              std::max(origin_.time_ns, origin.time_ns)};
   ++failure_count_;
@@ -69,6 +81,29 @@ Task<> FailureMarker::StoreAttribute() {
 
 void FailureMarker::ClearFailure() {
   if (std::exchange(pending_failure_, std::nullopt)) --pending_count_;
+  entry_.reset();
+}
+
+void MarkUnfinishedFiles(MountOptions options) {
+  const auto entries = UnfinishedWriteTable::Get().entries();
+  if (std::ranges::none_of(entries, [](const auto& entry) { return entry.file() != 0; })) return;
+  const Result<std::unique_ptr<EpollLoop>> created = EpollLoop::Create();
+  if (!created.ok()) return;
+  EpollLoop& loop = **created;
+  const std::unique_ptr<Network> network = CreateTcpNetwork(loop);
+  options.shard_count = 1;
+  ClusterLink link(loop, *network, options);
+  std::deque<FailureMarker> markers;
+  for (const UnfinishedWriteTable::Entry& entry : entries) {
+    if (entry.file() == 0) continue;
+    markers.emplace_back(link, entry.file())
+        .RecordFailure({EIO, "its mount has died"}, entry.GetOrigin(), /*entry=*/nullptr);
+  }
+  Timer timeout(loop);
+  timeout.StartAfter(options.timeout, [&loop] { loop.Stop(); });
+  TaskScope wait;
+  wait.Spawn(StopWhenStored(loop, markers));
+  loop.Run();
 }
 
 }  // namespace stripeflow::mount

@@ -54,6 +54,9 @@ Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, S
                                           BufferedWriter writer, QuotaReservation& reservation) {
   const std::size_t size = data.size() + kOverheadSize;
   if (size > std::min(GetFileLimit(budget_, size), budget_.capacity())) co_return false;
+  UnfinishedWriteTable::EntryPtr table_entry = table_entry_.lock();
+  if (!table_entry) table_entry_ = table_entry = UnfinishedWriteTable::Get().AddEntry();
+  if (!table_entry) co_return false;
   const Revision truncate_revision = file_->known_size.truncate_revision;
   const auto end_fetch = BeginFetch();
   SF_CO_ASSIGN_OR_RETURN(const WriteVersions versions,
@@ -223,6 +226,8 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
   run_data.insert(run_data.end(), data.begin(), data.end());
   batch.session = session;
   batch.origin = {truncate_revision, link_.meta().clock().GetUnixTimeNs()};
+  batch.table_entry = table_entry_.lock();
+  batch.table_entry->RecordWrite(file_->handle.id, batch.origin);
   batch.truncate_revision = std::min(batch.truncate_revision, truncate_revision);
   batch.end_offset = std::max(batch.end_offset, offset + data.size());
   const std::size_t size = data.size() + kOverheadSize;
@@ -267,7 +272,7 @@ void WriteBehindBuffer::FinishBatch(std::uint64_t number, const Status& status) 
   if (!status.ok()) {
     ++failure_count_;
     last_failure_ = status.WithContext("an earlier buffered write failed");
-    failure_marker_.RecordFailure(status, batch.origin);
+    failure_marker_.RecordFailure(status, batch.origin, batch.table_entry);
   }
   for (auto& [job, write] : batch.job_writes) write.SetStatus(status.ok() ? status : last_failure_);
   RaiseVersions(ended_versions_, batch.versions);

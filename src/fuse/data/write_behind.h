@@ -48,7 +48,8 @@ class WriteBehindBuffer {
                     EngineFilePtr file);
 
   // Takes the write's versions and copies `data`, after waiting for this file's earlier writes if
-  // the budget is used up. Returns false if `data` is too large for it, or other files use it all.
+  // the budget is used up. Returns false if `data` is too large for it, or other files use it all
+  // or fill the UnfinishedWriteTable.
   // `session` holds the writer's locks, or is 0. If it returns true, it has taken
   // `reservation`.
   Task<Result<bool>> Add(std::uint64_t offset, ByteView data, SessionId session,
@@ -87,7 +88,8 @@ class WriteBehindBuffer {
     std::size_t size = 0;  // As charged to the budget.
     std::uint64_t end_offset = 0;
     Revision truncate_revision = INT64_MAX;  // See GetTruncateRevision.
-    FailureMarker::WriteOrigin origin;
+    WriteOrigin origin;
+    UnfinishedWriteTable::EntryPtr table_entry;
     SessionId session = 0;
     WriteVersions versions;
     std::set<BufferedWriter> writers;
@@ -143,6 +145,7 @@ class WriteBehindBuffer {
   std::size_t fetch_count_ = 0;
   std::uint64_t failure_count_ = 0;
   Status last_failure_;
+  std::weak_ptr<UnfinishedWriteTable::Entry> table_entry_;  // Add holds it for Append.
   FailureMarker failure_marker_;
   Timer submit_timer_;
   Condition batch_finished_;
