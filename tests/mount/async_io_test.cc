@@ -1,5 +1,6 @@
 // libaio and io_uring on a mount with --async-io, whose requests outlive their system calls.
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <future>
@@ -69,6 +70,37 @@ TEST_P(AsyncIoTest, APausedServerDelaysOnlyItsOwnCalls) {
   cluster().Resume(home);
   EXPECT_EQ(queue.WaitForResult() + queue.WaitForResult(), 3);
   EXPECT_EQ(ReadAt(OpenFile(GetSecondPath("file")), 0, 3), "a" + delayed_buffer);
+}
+
+TEST_P(AsyncIoTest, OverlappingWritesOfAThreadApplyInOrder) {
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  const std::string earlier(kMiB, 'a');
+  const std::string later(4 * kKiB, 'b');
+  CallQueue queue(GetParam());
+  for (int round = 0; round < 200; ++round) {
+    const std::size_t earlier_size = round % 2 == 0 ? earlier.size() : later.size();
+    queue.SubmitWrite(file, 0, std::span(earlier).first(earlier_size));
+    queue.SubmitWrite(file, 0, later);
+    ASSERT_EQ(queue.WaitForResult() + queue.WaitForResult(), earlier_size + later.size());
+    ASSERT_EQ(ReadAt(file, 0, 1), "b") << "round=" << round;
+  }
+}
+
+// The preload library's write raises the inode's size without the inode's lock.
+TEST_P(AsyncIoTest, AWriterWithAFileSizeLimitOverwritesTheStartOfItsLastWrite) {
+  ChildProcess writer([&] {
+    const rlimit limit{kGiB, kGiB};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+    CallQueue queue(GetParam());
+    for (off_t index = 0; index < 20; ++index) {
+      WriteAt(file, index * kMiB, std::string(kMiB, '-'));
+      queue.SubmitWrite(file, index * kMiB, "header"sv);
+      if (const long result = queue.WaitForResult(); result < 0) return static_cast<int>(-result);
+    }
+    return 0;
+  });
+  EXPECT_EQ(writer.Wait(), 0);
 }
 
 // With io_uring, the server answers before the mount's next periodic check of the process.

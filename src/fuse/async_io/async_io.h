@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "fuse/async_io/overlap_table.h"
 #include "fuse/async_io/process_watch.h"
 #include "fuse/connection/dispatch_barrier.h"
 #include "fuse/connection/handshake.h"
@@ -18,6 +19,7 @@ struct AsyncIo {
   explicit AsyncIo(std::size_t reader_count) : dispatch_barrier(reader_count) {}
 
   DispatchBarrier dispatch_barrier;
+  OverlapTable overlaps;
   ProcessWatchTable processes;
 };
 

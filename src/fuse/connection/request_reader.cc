@@ -89,10 +89,11 @@ bool RequestReader::ServeNextRequest(std::size_t index) {
   // ENOENT means that the request was interrupted, and ENODEV that the file system is unmounted.
   if (size <= 0) return size < 0 && (errno == EINTR || errno == EAGAIN || errno == ENOENT);
   const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = current_buffer.get()};
-  if (ServeProbeRequest(fuse_session_fd(session_), {current_buffer.get(), request.size}))
-    return true;
   fuse_in_header header{};
   std::memcpy(&header, request.mem, sizeof(header));
+  if (barrier_ != nullptr) barrier_->OrderRequest(index, header);
+  if (ServeProbeRequest(fuse_session_fd(session_), {current_buffer.get(), request.size}))
+    return true;
   current_request_id = header.unique;
   if (barrier_ != nullptr && HoldsExclusiveLock(header, current_buffer.get() + sizeof(header))) {
     barrier_->EndRead(index);

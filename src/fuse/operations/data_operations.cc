@@ -248,6 +248,12 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   call.token = handle.node->kernel_size.BeginWrite();
   WatchCaller(shard, request, call.accessor.owner);
+  // The requests are in the kernel's order only until their first suspension.
+  AsyncIo* const async_io = shard.mount().async_io();
+  if (async_io != nullptr && !call.overlap_entry) {
+    call.overlap_entry = std::make_unique<OverlapTable::Entry>(
+        async_io->overlaps, handle.node->id, request.caller().pid, call.GetKernelExtent());
+  }
   if (const Status status = co_await ResolveWrite(shard, handle, request, call); !status.ok())
     co_return co_await FinishWrite(shard, request, std::move(call), status);
   if (call.ring_guard) {
@@ -266,6 +272,8 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   }
   co_await StageCall(shard, request, *handle.node, call,
                      !call.MayBeAppend() && !call.ring_guard && !MayBuffer(handle, call));
+  if (call.overlap_entry)
+    co_await call.overlap_entry->WaitForPredecessors(shard.loop(), {call.offset, call.data.size()});
   Result<bool> is_written = Status(EINTR, "interrupted");
   {
     const ScopeExit record_result([&] { RecordAppendResult(handle, call, is_written.status()); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/async_io/overlap_table.h"
 #include "fuse/async_io/write_sequence.h"
 #include "fuse/callers/call_kind.h"
 #include "fuse/connection/request_reader.h"
@@ -58,7 +59,8 @@ struct WriteCall {
   std::optional<Staging> staging;
   std::uint64_t request_id = RequestReader::GetCurrentRequestId();
   PathRotation::Token rotation_token;
-  std::unique_ptr<WriteSequence::Ticket> ticket;  // Only on the file's shard.
+  std::unique_ptr<WriteSequence::Ticket> ticket;       // Only on the file's shard.
+  std::unique_ptr<OverlapTable::Entry> overlap_entry;  // Only with async I/O.
 };
 
 // Waits for the buffered writes that may change `extent`.
