@@ -1,0 +1,13 @@
+# The write-back of a mapped store replaced a time that was set later
+
+**Found by** a model-run comparison with ext4: a store, `futimens`, and then `msync`.
+
+**Cause.** A write-back logs its own time, since the mount does not see the store.
+
+**Fix.** Before it sets a modification time, the mount writes the file's stores back and finishes their rewrites, as it already did with buffered writes.
+
+**Cost.** That call waits for the write-back. A file without a writable mapping pays nothing.
+
+**What remains.** If another host sets the time, the mount with the dirty page does not know which came first.
+
+**Test.** `MappedFileTest.AWriteBackKeepsAModificationTimeThatWasSetAfterTheStore`.
