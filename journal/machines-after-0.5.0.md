@@ -47,7 +47,7 @@ The calls of the 100,000 files are their opens, as the median over the hosts.
 - **Large calls wait for the disks,** within 7 to 18% of the limit.
 - **The restart of 20,000 ranks no longer collapses.** It took 147 and 177 s with 0.5.0. A mount that was held to half a core ended with the others, and used 9.9 s of CPU time against 10.3 s without the cap. No mount exceeded 1,153 MiB.
   That mount needs only a quarter of a core on average, so the cap was mild. The hypervisors were harsher: they withheld up to 50% of a client's time.
-- **The last clients are those from which the hypervisor withheld most,** 41 to 56% for the very last one in each checkpoint with equal files. The disks idle meanwhile. With 20,000 ranks the first rank ends after 0.6 s and the median one after 44, and the slowest call takes 43 s.
+- **The last clients are those from which the hypervisor withheld most,** 46 to 56% for the very last one in each checkpoint of 4,000 or 20,000 equal parts. The disks idle meanwhile. With 20,000 ranks the first rank ends after 0.6 s and the median one after 44, and the slowest call takes 43 s.
 - **Strided writes wait for round trips.** Up to the 90%, disks are 60% busy and processors half idle, while a call takes 66 ms. The tail adds 3 and 10 s.
 - **The 100,000 files wait for the metadata service.** 35 of the 40 mounts had chosen one service, which used 0.68 cores, and none had chosen the third. The busiest etcd member used 1.2 cores. Each file needed 10.6 lookups of 100 ms, and a create and a rename of 150 ms.
   A rename took 1.7 s in all. Each host's 100 `mkdir` calls in one directory are serial, which leaves about 17 s before the last rank starts. The idle members use 0.15 to 0.32 cores.
