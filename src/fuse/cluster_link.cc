@@ -19,14 +19,12 @@ Status ConvertFenceError(Status status) {
 }
 
 ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& options,
-                         std::function<bool()> fence)
+                         LeasedNames& leased_names, std::function<bool()> fence)
     : loop_(loop),
       timeout_(options.timeout),
       meta_(loop, network, {.secret = options.cluster_key}, options.meta_addresses),
-      lookups_(loop,
-               [this](PathReference path, TimePoint deadline) {
-                 return meta_.Call(LookupRequest{.path = std::move(path)}, deadline);
-               }),
+      leased_names_(leased_names),
+      lookups_(loop, std::bind_front(&ClusterLink::SendLookup, this)),
       session_(meta_, GetOwnProcessIdentity()),
       helpers_(loop, options.shard_count - 1),
       engine_(loop, network, meta_, {.secret = options.cluster_key},
@@ -34,6 +32,33 @@ ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& 
                .read_ahead_cache_size = 64 * kMiB,
                .fence = std::move(fence)},
               &helpers_) {}
+
+Task<Result<FileInfo>> ClusterLink::LookUpPath(PathReference path, TimePoint deadline) {
+  if (std::optional<Result<FileInfo>> file = leased_names_.Find(path, loop_.Now()))
+    co_return std::move(*file);
+  co_return co_await lookups_.LookUp(std::move(path), deadline);
+}
+
+Task<Result<LookupPathReply>> ClusterLink::LookUpNames(const LookupPathRequest& request,
+                                                       TimePoint deadline) {
+  const TimePoint send_time = loop_.Now();
+  Result<LookupPathReply> reply = co_await meta_.Call(request, deadline);
+  if (reply.ok()) leased_names_.Save(request, *reply, send_time);
+  co_return reply;
+}
+
+Task<Result<FileInfo>> ClusterLink::SendLookup(PathReference path, TimePoint deadline) {
+  // The kernel looks these up for the file handles of open_by_handle_at and nfsd.
+  if (!MayLookUpNames() || path.path == "." || path.path == "..") {
+    const LookupRequest request{.path = std::move(path)};
+    co_return co_await meta_.Call(request, deadline);
+  }
+  LookupPathRequest request{path.base};
+  if (!path.path.empty()) request.names.push_back(path.path);
+  SF_CO_ASSIGN_OR_RETURN(LookupPathReply reply, co_await LookUpNames(request, deadline));
+  if (reply.files.empty()) co_return MakeSystemError(path.path, ENOENT);
+  co_return std::move(reply.files.front());
+}
 
 Task<Result<FileInfo>> ClusterLink::SetAttributes(fuse_ctx caller, SetAttributesRequest request,
                                                   std::optional<Permissions> known) {

@@ -7,7 +7,9 @@
 #include "client/engine.h"
 #include "fuse/access/permissions.h"
 #include "fuse/mount_options.h"
+#include "fuse/names/leased_names.h"
 #include "fuse/names/shared_lookups.h"
+#include "meta_client/format_gate.h"
 #include "meta_client/meta_session.h"
 
 namespace stripeflow::mount {
@@ -23,10 +25,11 @@ class ClusterLink {
  public:
   // `fence` is as in EngineOptions.
   ClusterLink(EventLoop& loop, Network& network, const MountOptions& options,
-              std::function<bool()> fence = nullptr);
+              LeasedNames& leased_names, std::function<bool()> fence = nullptr);
 
   EventLoop& loop() { return loop_; }
   MetaClient& meta() { return meta_; }
+  FormatGate& formats() { return formats_; }
   MetaSession& session() { return session_; }
   ClientEngine& engine() { return engine_; }
   internal::HelperThreads& helpers() { return helpers_; }
@@ -36,9 +39,13 @@ class ClusterLink {
   Task<Result<typename MetaRequest::Reply>> CallMeta(const MetaRequest& request) {
     return meta_.Call(request, GetDeadline());
   }
+  // `path` has one name or none.
   Task<Result<FileInfo>> LookUpPath(PathReference path) {
-    return lookups_.LookUp(std::move(path), GetDeadline());
+    return LookUpPath(std::move(path), GetDeadline());
   }
+  Task<Result<FileInfo>> LookUpPath(PathReference path, TimePoint deadline);
+  bool MayLookUpNames() { return formats_.IsActive(LookupPathRequest::kFormatVersion); }
+  Task<Result<LookupPathReply>> LookUpNames(const LookupPathRequest& request, TimePoint deadline);
   Task<Result<FileInfo>> LookUpFile(FileId id) { return LookUpPath({.base = id}); }
   // Applies `request` if the file's current permissions allow `caller` to. Unless they have
   // changed, `known` saves their lookup.
@@ -76,11 +83,14 @@ class ClusterLink {
                                    TimePoint* progress_time = nullptr);
 
  private:
+  Task<Result<FileInfo>> SendLookup(PathReference path, TimePoint deadline);
   Task<Status> RunUnderLocks(SessionId session, Task<Status> write);
 
   EventLoop& loop_;
   Duration timeout_;
   MetaClient meta_;
+  FormatGate formats_{meta_};
+  LeasedNames& leased_names_;
   SharedLookups lookups_;
   MetaSession session_;
   internal::HelperThreads helpers_;

@@ -32,7 +32,7 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
       loop_(std::move(loop)),
       network_(CreateTcpNetwork(*loop_)),
       // After an abort every call has returned an error, so none may use a later version (I6).
-      link_(*loop_, *network_, options,
+      link_(*loop_, *network_, options, mount.hints().leased_names(),
             [&mount] { return !IsAborted(mount.connection().descriptor); }),
       executor_(*loop_, "sf-fuse-inode", kMaxExecutorThreadCount),
       job_executor_(*loop_, "sf-fuse-job", kMaxExecutorThreadCount),

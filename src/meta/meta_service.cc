@@ -26,6 +26,7 @@
 #include "meta/namespace/file_id_floor.h"
 #include "meta/namespace/file_queries.h"
 #include "meta/namespace/migration_manager.h"
+#include "meta/namespace/path_lookup.h"
 #include "meta/namespace/request_expiry.h"
 #include "meta/namespace/reservations.h"
 #include "meta/operation_limiter.h"
@@ -65,12 +66,12 @@ constexpr bool kNeedsConfirmedEtcd =
 // The exceptions only read, or write what their sender repeats or the servers' snapshots protect.
 template <typename Request>
 constexpr bool kNeedsWitnesses =
-    kIsNoneOf<Request, LookupRequest, PrepareCreateRequest, ReadDirectoryRequest, ListFilesRequest,
-              GetLayoutsRequest, AppendStateRequest, FindLaterAppendRequest, TruncateStateRequest,
-              GetQuotaRequest, TestLockRequest, ListSilentSessionsRequest, CheckNotMigratedRequest,
-              CheckNotRestoredRequest, GetMembershipSnapshotRequest, WaitForSnapshotsRequest,
-              FileIdFloorRequest, ProgressBarrierRequest, ShutDownRequest, SetDrainingRequest,
-              UpdateDomainRequest, ReportSpaceRequest, ReportFreeSpaceRequest,
+    kIsNoneOf<Request, LookupRequest, LookupPathRequest, PrepareCreateRequest, ReadDirectoryRequest,
+              ListFilesRequest, GetLayoutsRequest, AppendStateRequest, FindLaterAppendRequest,
+              TruncateStateRequest, GetQuotaRequest, TestLockRequest, ListSilentSessionsRequest,
+              CheckNotMigratedRequest, CheckNotRestoredRequest, GetMembershipSnapshotRequest,
+              WaitForSnapshotsRequest, FileIdFloorRequest, ProgressBarrierRequest, ShutDownRequest,
+              SetDrainingRequest, UpdateDomainRequest, ReportSpaceRequest, ReportFreeSpaceRequest,
               ReportUnreachableRequest, OpenSessionRequest, CloseSessionRequest,
               ReleaseOrphanRequest, GetClaimRequest, AnswerClaimRequest, ListMountsRequest,
               ForgetMountRequest, FindMovedFileRequest, GetExtendedAttributesRequest>;
@@ -163,6 +164,9 @@ class RunningService final : public MetaService {
  private:
   void RouteNamespaceCalls() {
     RouteOperation<LookupRequest>("lookup", std::bind_front(LookUpFile, std::ref(hints_)));
+    RouteOperation<LookupPathRequest>(
+        "lookup", std::bind_front(LookUpPath, std::cref(runner_.loop()), std::cref(leased_store_),
+                                  std::ref(hints_)));
     RouteOperation<ReadDirectoryRequest>(
         "read_directory", std::bind_front(ReadDirectory, std::ref(hints_), std::ref(pager_)));
     Route<GetMetadataSpaceRequest>("get_metadata_space",
@@ -389,12 +393,19 @@ class RunningService final : public MetaService {
       co_await exchange_->TrySaveLastChange();
     }
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
-    if constexpr (std::is_same_v<Reply, FileInfo>) {
-      if (reply.ok())
-        reply->permission_version =
-            std::max(reply->permission_version, GetMinPermissionVersion(guard_.generation()));
-    }
+    if (reply.ok()) RaisePermissionVersions(*reply);
     co_return reply;
+  }
+
+  template <typename Reply>
+  void RaisePermissionVersions(Reply& reply) const {
+    if constexpr (std::is_same_v<Reply, FileInfo>) {
+      reply.permission_version =
+          std::max(reply.permission_version, GetMinPermissionVersion(guard_.generation()));
+    } else if constexpr (std::is_same_v<Reply, LookupPathReply>) {
+      for (FileInfo& file : reply.files) RaisePermissionVersions(file);
+      if (reply.sibling) RaisePermissionVersions(*reply.sibling);
+    }
   }
 
   // `handler` has the signature Task<Result<Request::Reply>>(Request).

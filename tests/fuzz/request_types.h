@@ -16,6 +16,7 @@
 #include "protocol/meta_append_messages.h"
 #include "protocol/meta_create_messages.h"
 #include "protocol/meta_messages.h"
+#include "protocol/meta_path_messages.h"
 #include "protocol/meta_placement_messages.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/meta_space_messages.h"
@@ -75,7 +76,7 @@ using MetaRequests = std::tuple<
     GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest, ReportFreeSpaceRequest,
     PublishClaimRequest, GetClaimRequest, AnswerClaimRequest, KeepFileRequest, ListMountsRequest,
     ForgetMountRequest, ReplaceClaimedFileRequest, FindMovedFileRequest,
-    GetExtendedAttributesRequest, SetExtendedAttributeRequest>;
+    GetExtendedAttributesRequest, SetExtendedAttributeRequest, LookupPathRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

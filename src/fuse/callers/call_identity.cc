@@ -28,6 +28,21 @@ SystemCallInfo ReadWaitingCall(pid_t thread_id) {
 
 }  // namespace
 
+PathCall ReadPathCall(pid_t thread_id) {
+  const SystemCallInfo info = ReadWaitingCall(thread_id);
+  const bool is_rename = info.kind == CallKind::kRename;
+  const std::uint64_t address =
+      info.queried_path_address != 0 ? info.queried_path_address : info.path_addresses[0];
+  if (address == 0 || (is_rename && !info.may_remove_file)) return {};
+  PathCall call{.registers = info.registers,
+                .path = ReadString(thread_id, address),
+                .may_be_prepared = info.may_create_file || info.may_remove_file};
+  if (!is_rename) return call;
+  call.target_path = ReadString(thread_id, info.path_addresses[1]);
+  const bool has_one_base = call.path.starts_with('/') == call.target_path.starts_with('/');
+  return has_one_base && !call.target_path.empty() ? call : PathCall();
+}
+
 CallRegisters ReadCallRegisters(pid_t thread_id) { return ReadWaitingCall(thread_id).registers; }
 
 bool IsQueryingName(pid_t thread_id, const std::string& name) {

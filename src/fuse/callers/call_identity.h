@@ -9,7 +9,21 @@
 // functions may block, so they must not run on a shard.
 namespace stripeflow::mount {
 
-// These two are for a thread that waits for the reply to its request.
+// A system call that walks a path. `path` is empty for any other.
+struct PathCall {
+  bool operator==(const PathCall&) const = default;
+  bool is_absolute() const {
+    return path.starts_with('/') && (target_path.empty() || target_path.starts_with('/'));
+  }
+
+  CallRegisters registers{};
+  std::string path;
+  std::string target_path;       // Of a rename, from the same base as `path`.
+  bool may_be_prepared = false;  // See fuse/operations/create_operations.h.
+};
+
+// These three are for a thread that waits for the reply to its request.
+PathCall ReadPathCall(pid_t thread_id);
 CallRegisters ReadCallRegisters(pid_t thread_id);
 // Whether the thread's call is known to have looked up `name` as the last component of its path.
 bool IsQueryingName(pid_t thread_id, const std::string& name);

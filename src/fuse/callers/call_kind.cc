@@ -251,15 +251,27 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
       return ClassifyOpen(call.arguments[0], O_CREAT | O_WRONLY | O_TRUNC);
     case SYS_unlink:
       return ClassifyUnlink(call.arguments[0], 0);
-    case SYS_link:
+    case SYS_chmod:
+    case SYS_chown:
+    case SYS_lchown:
+    case SYS_readlink:
+      return {.kind = CallKind::kOther, .path_addresses = {call.arguments[0]}};
     case SYS_mkdir:
     case SYS_rmdir:
+      return {.kind = CallKind::kNameChange, .path_addresses = {call.arguments[0]}};
+    case SYS_link:
     case SYS_symlink:
 #endif
     case SYS_linkat:
-    case SYS_mkdirat:
     case SYS_symlinkat:
       return {CallKind::kNameChange};
+    case SYS_mkdirat:
+      return {.kind = CallKind::kNameChange, .path_addresses = {call.arguments[1]}};
+    case SYS_fchmodat:
+    case SYS_fchownat:
+    case SYS_readlinkat:
+    case SYS_utimensat:
+      return {.kind = CallKind::kOther, .path_addresses = {call.arguments[1]}};
     case SYS_openat:
       return ClassifyOpen(call.arguments[1], call.arguments[2]);
 #ifdef SYS_access
@@ -332,13 +344,21 @@ std::vector<iovec> ReadBufferList(pid_t thread_id, std::uint64_t address, std::u
   return ReadVector(thread_id, {SYS_readv, {0, address, count}});
 }
 
+std::string ReadString(pid_t thread_id, std::uint64_t address) {
+  constexpr std::size_t kTypicalMaxSize = 256;
+  for (std::size_t size = kTypicalMaxSize;; size = PATH_MAX) {
+    std::vector<char> text(size);
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+    const iovec source{reinterpret_cast<void*>(address), size - 1};
+    // The read ends early at an unmapped page.
+    ReadMemory(thread_id, {source}, text);
+    std::string path = text.data();
+    if (path.size() < size - 1 || size == PATH_MAX) return path;
+  }
+}
+
 std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address) {
-  std::vector<char> text(PATH_MAX);
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
-  const iovec source{reinterpret_cast<void*>(address), text.size() - 1};
-  // The read ends early at an unmapped page.
-  ReadMemory(thread_id, {source}, text);
-  return text.data();
+  return ReadString(thread_id, address);
 }
 
 std::optional<int> ReadLockWhence(pid_t thread_id, const SystemCallInfo& call) {

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <vector>
 
 // Some requests do not show what their caller asked for, so the mount reads its system call from
@@ -74,8 +75,9 @@ struct SystemCallInfo {
   std::vector<iovec> write_buffers;      // Of write, pwrite and their vectored forms.
   std::uint64_t block_list_address = 0;  // Of io_submit.
   std::uint64_t block_count = 0;
-  std::uint64_t lock_address = 0;                 // Of the struct flock of fcntl.
-  std::array<std::uint64_t, 2> path_addresses{};  // Of an open or unlink, or both of a rename.
+  std::uint64_t lock_address = 0;  // Of the struct flock of fcntl.
+  // Of a call that opens or changes a file by its only path, or both of a rename.
+  std::array<std::uint64_t, 2> path_addresses{};
   bool may_create_file = false;
   // An unlink, or a rename whose paths have one base and that has no flag but RENAME_NOREPLACE.
   bool may_remove_file = false;
@@ -91,7 +93,9 @@ SystemCallInfo ReadSystemCall(pid_t thread_id);
 std::vector<ReadArguments> ListReads(pid_t thread_id, const SystemCallInfo& call);
 // Returns the iovec array at `address` in the thread's memory, or an empty one if it is unreadable.
 std::vector<iovec> ReadBufferList(pid_t thread_id, std::uint64_t address, std::uint64_t count);
-// Returns the path at `address` in the thread's memory, or an empty one if it is unreadable.
+// These two return the path at `address` in the thread's memory, or an empty one if it is
+// unreadable.
+std::string ReadString(pid_t thread_id, std::uint64_t address);
 std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address);
 // Returns `l_whence` of a lock call, or nullopt if it is unreadable.
 std::optional<int> ReadLockWhence(pid_t thread_id, const SystemCallInfo& call);

@@ -92,7 +92,8 @@ void MarkUnfinishedFiles(MountOptions options) {
   EpollLoop& loop = **created;
   const std::unique_ptr<Network> network = CreateTcpNetwork(loop);
   options.shard_count = 1;
-  ClusterLink link(loop, *network, options);
+  LeasedNames leased_names;
+  ClusterLink link(loop, *network, options, leased_names);
   std::deque<FailureMarker> markers;
   for (const UnfinishedWriteTable::Entry& entry : entries) {
     if (entry.file() == 0) continue;

@@ -26,6 +26,7 @@ void NamespaceHints::RefreshDirectory(const FileInfo& directory, TimePoint start
 }
 
 void NamespaceHints::ForgetDirectory(FileId id) {
+  walks_.RecordChange({id});
   const std::scoped_lock lock(mutex_);
   directories_.erase(id);
 }
@@ -132,6 +133,8 @@ bool NamespaceHints::TakeRecentRemoval(pid_t thread_id, FileId directory, TimePo
 void NamespaceHints::RemoveExpired(TimePoint now) {
   aliases_.RemoveExpired(now);
   listings_.RemoveExpired(now);
+  leased_names_.RemoveExpired(now);
+  walks_.RemoveExpired(now);
   const std::scoped_lock lock(mutex_);
   const auto is_expired = [now](const auto& entry) {
     return entry.second.save_time + kMaxDirectoryAttributeAge < now;

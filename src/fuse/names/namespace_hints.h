@@ -8,7 +8,9 @@
 #include <unordered_map>
 
 #include "base/event_loop.h"
+#include "fuse/names/leased_names.h"
 #include "fuse/names/listing_table.h"
+#include "fuse/names/path_walks.h"
 #include "fuse/names/rename_aliases.h"
 #include "protocol/meta_namespace_messages.h"
 
@@ -71,6 +73,8 @@ class NamespaceHints {
 
   RenameAliases& aliases() { return aliases_; }
   ListingTable& listings() { return listings_; }
+  LeasedNames& leased_names() { return leased_names_; }
+  PathWalks& walks() { return walks_; }
 
   void RemoveExpired(TimePoint now);
 
@@ -105,6 +109,8 @@ class NamespaceHints {
 
   RenameAliases aliases_;
   ListingTable listings_;
+  LeasedNames leased_names_;
+  PathWalks walks_;
   mutable std::mutex mutex_;
   std::unordered_map<FileId, SavedDirectory> directories_;
   std::unordered_map<pid_t, SavedLookup> lookups_;

@@ -61,6 +61,12 @@ bool PreparedOpens::HasOtherCreator(pid_t thread_id, FileId directory, TimePoint
   return entry != directories_.end() && entry->second.creates.HasOtherThread(thread_id, now);
 }
 
+bool PreparedOpens::HasOtherThread(pid_t thread_id, FileId directory, TimePoint now) const {
+  const auto entry = directories_.find(directory);
+  return entry != directories_.end() && (entry->second.visits.HasOtherThread(thread_id, now) ||
+                                         entry->second.creates.HasOtherThread(thread_id, now));
+}
+
 void PreparedOpens::Add(pid_t thread_id, OpenPtr open) {
   Take(thread_id);
   for (OpenPtr name = open; name; name = name->target)

@@ -62,6 +62,8 @@ class PreparedOpens {
   void RecordMiss(pid_t thread_id, FileId directory) { ++miss_counts_[{thread_id, directory}]; }
   void RecordCreate(pid_t thread_id, FileId directory, TimePoint now);
   bool HasOtherCreator(pid_t thread_id, FileId directory, TimePoint now) const;
+  // Whether another thread has recently passed `directory` or created a file there.
+  bool HasOtherThread(pid_t thread_id, FileId directory, TimePoint now) const;
 
   // Each thread has at most one open.
   void Add(pid_t thread_id, OpenPtr open);

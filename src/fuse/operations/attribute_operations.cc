@@ -66,11 +66,13 @@ bool ShouldDropAcl(const Permissions& cached, const Permissions& current) {
 }
 
 void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info,
-                           const std::optional<Permissions>& previous) {
+                           const LookupOrigin& origin, const std::optional<Permissions>& previous) {
   Mount& mount = shard.mount();
-  mount.directories().PrepareReply(info, shard.loop().Now());
+  const TimePoint now = shard.loop().Now();
+  mount.directories().PrepareReply(info, now);
   const bool has_changed = previous && previous->version != info.permission_version;
-  if (mount.directories().TakeHiddenChange(info.id, shard.loop().Now()) ||
+  if (mount.directories().TakeHiddenChange(info.id, now) ||
+      (!origin.has_further_name && mount.hints().walks().MayHideTimes(info, now)) ||
       (has_changed && ShouldDropAcl(*previous, Permissions::FromFile(info)))) {
     // This also expires the attributes, so the permission check asks for them again.
     KernelInode(mount.connection(), info.id).DiscardPendingReplies();
@@ -78,6 +80,11 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info,
   fuse_entry_param entry = MakeEntryWithoutData(mount, info);
   // The getattr request of the permission check drops the ACL in any case.
   if (has_changed) entry.attr_timeout = 0;
+  if (origin.attribute_expiry) {
+    const std::chrono::duration<double> timeout = *origin.attribute_expiry - now;
+    entry.attr_timeout = std::clamp(timeout.count(), 0.0, entry.attr_timeout);
+    if (entry.attr_timeout != 0) mount.hints().walks().RecordDelayedReply(info, now);
+  }
   ProtectLinkCount(shard, request, info, entry);
   request.Reply(fuse_reply_entry, &entry);
 }
@@ -309,7 +316,11 @@ Task<std::optional<LookupResult>> TakeLookupResult(Shard& shard, const Request& 
   if (!node.last_lookup || node.last_lookup->thread_id != thread_id) co_return std::nullopt;
   LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
   if (shard.loop().Now() >= lookup.expiry) co_return std::nullopt;
-  if (!lookup.is_new_file) {
+  const auto leased = shard.mount().hints().leased_names().Find({node.id}, shard.loop().Now());
+  if (leased && !lookup.precedes_truncate && !lookup.is_new_file) {
+    lookup.info = **leased;
+    if (node.UpdatePermissions(lookup.info)) node.kernel_size.RequestRefresh();
+  } else if (!lookup.is_new_file) {
     // A call on a descriptor with O_PATH has no lookup, and the one that opened it no getattr.
     const auto check = [thread_id, name = lookup.info.name] {
       return IsQueryingName(thread_id, name);
@@ -321,12 +332,13 @@ Task<std::optional<LookupResult>> TakeLookupResult(Shard& shard, const Request& 
   co_return lookup;
 }
 
-void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time,
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, const LookupOrigin& origin,
                 const std::optional<Permissions>& previous) {
   if (info.type == FileType::kRegular) {
-    shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info, start_time);
+    shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info,
+                                           origin.start_time);
   } else {
-    ReplyEntryWithoutData(shard, request, info, previous);
+    ReplyEntryWithoutData(shard, request, info, origin, previous);
   }
 }
 
@@ -368,6 +380,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   }
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await ApplyUpdate(shard, request, update));
   if (info.type != FileType::kRegular) {
+    shard.mount().hints().walks().RecordChange({id});
     ReplyAttributesWithoutData(shard, request, info);
     co_return Status();
   }

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "fuse/operations/walk_operations.h"
 #include "fuse/shard.h"
 
 // The kernel caches no name and no attribute of a regular file, so mounts never disagree.
@@ -18,9 +19,8 @@ void SaveLookupResult(Shard& shard, pid_t thread_id, FileNode& node, LookupResul
 Task<std::optional<LookupResult>> TakeLookupResult(Shard& shard, const Request& request,
                                                    FileNode& node);
 
-// Replies to a lookup.
-// `start_time` precedes the lookup of `info`. `previous` is from the last lookup of a directory.
-void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time,
+// Replies to a lookup. `previous` is from the last lookup of a directory.
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, const LookupOrigin& origin,
                 const std::optional<Permissions>& previous);
 // The kernel names a handle only for lseek, not for fstat.
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek);

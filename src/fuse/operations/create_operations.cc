@@ -266,7 +266,7 @@ OpenPtr SelectRemovalAnswer(const OpenPtr& removal, const std::string& name) {
 }
 
 Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathReference path,
-                                   TimePoint& start_time) {
+                                   PathWalks::WalkPtr walk, LookupOrigin& origin) {
   PreparedOpens& opens = shard.prepared_opens();
   const pid_t thread_id = request.caller().pid;
   OpenPtr open = co_await FindCurrentOpen(shard, thread_id, path.base);
@@ -277,7 +277,7 @@ Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathRef
     if (answer && MayDeferCommit(shard, thread_id)) {
       answer->is_looked_up = true;
       open->check_time = shard.loop().Now();
-      start_time = answer->start_time;
+      origin.start_time = answer->start_time;
       co_return GetLookupResult(*answer);
     }
     open = nullptr;
@@ -297,15 +297,14 @@ Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathRef
   } else {
     // Each change of a name through this mount starts with its lookup.
     opens.MarkOutdated(path);
-    start_time = shard.loop().Now();
     if (!MayDeferCommit(shard, thread_id) ||
-        !opens.HasOtherCreator(thread_id, path.base, start_time)) {
-      co_return co_await shard.link().LookUpPath(std::move(path));
+        !opens.HasOtherCreator(thread_id, path.base, shard.loop().Now())) {
+      co_return co_await LookUpInWalk(shard, thread_id, std::move(walk), std::move(path), origin);
     }
     open = std::make_shared<PreparedOpen>(PreparedOpen{.path = std::move(path)});
     SF_CO_RETURN_IF_ERROR(co_await FetchName(shard, open));
   }
-  start_time = open->start_time;
+  origin.start_time = open->start_time;
   if (open->reply.reservation) {
     open->is_looked_up = true;
     open->check_time = shard.loop().Now();
@@ -321,8 +320,11 @@ Task<std::optional<FileInfo>> PrepareOpen(Shard& shard, const Request& request, 
 }
 
 Task<Result<FileInfo>> LookUpName(Shard& shard, const Request& request, PathReference path,
-                                  TimePoint& start_time) {
-  Task<Result<FileInfo>> lookup = ResolveName(shard, request, path, start_time);
+                                  LookupOrigin& origin) {
+  const PathWalks::WalkPtr walk = co_await SelectWalk(shard, request.caller().pid, path);
+  Task<Result<FileInfo>> lookup = ResolveName(shard, request, path, walk, origin);
+  if (walk && (!walk->call.may_be_prepared || walk->answered_count + 1 != walk->directory_count))
+    co_return co_await lookup;
   lookup.Start();
   // The name usually still leads to this directory, so the two calls can overlap.
   const FileId known_id = shard.mount().kernel_directories().FindId(path);

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "fuse/operations/walk_operations.h"
 #include "fuse/shard.h"
 
 // The kernel holds a directory's lock during the lookup and the create request of an open with
@@ -29,10 +30,9 @@ namespace stripeflow::mount {
 // file there with O_CREAT, it may return attributes that were read for that call.
 Task<std::optional<FileInfo>> PrepareOpen(Shard& shard, const Request& request, FileId directory);
 
-// Returns the result for a lookup request. It was read after `start_time`. For a directory,
-// this includes PrepareOpen.
+// Returns the result for a lookup request. For a directory, this includes PrepareOpen.
 Task<Result<FileInfo>> LookUpName(Shard& shard, const Request& request, PathReference path,
-                                  TimePoint& start_time);
+                                  LookupOrigin& origin);
 
 // Serves a create request. Returns EEXIST if it finds the name before its reply.
 Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, mode_t mode,

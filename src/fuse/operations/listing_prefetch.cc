@@ -14,16 +14,14 @@ Task<> LeaseSize(Shard& shard, FileHandle handle) {
   if (size.ok()) shard.mount().hints().listings().SaveSize(handle.id, *size);
 }
 
-// It runs on the namespace shard, so that the lookups fill the cache of that shard's service.
+// The lookups fill the mount's LeasedNames, or the cache of the namespace shard's service.
 Task<> PrefetchFiles(Shard& shard, FileId directory, std::vector<std::string> names,
                      bool needs_sizes) {
   const TimePoint deadline = shard.loop().Now() + kReadLeaseTerm;
   std::vector<Task<Result<FileInfo>>> lookups;
   lookups.reserve(names.size());
-  for (std::string& name : names) {
-    const LookupRequest lookup{.path = {directory, std::move(name)}};
-    lookups.push_back(shard.link().meta().Call(lookup, deadline));
-  }
+  for (std::string& name : names)
+    lookups.push_back(shard.link().LookUpPath({directory, std::move(name)}, deadline));
   std::vector<Result<FileInfo>> files = co_await WhenAll(std::move(lookups));
   if (!needs_sizes) co_return;
   Shard& target = shard.mount().GetShardInRotation();

@@ -44,6 +44,15 @@ void ForbidInterruption(Request& request) {
 FileId GetUnlinkedFile(const RemoveRequest& request) { return request.expected.file; }
 FileId GetUnlinkedFile(const RenameRequest& request) { return request.expected_target.file; }
 
+void RecordChange(Shard& shard, const PathReference& path) {
+  shard.mount().hints().walks().RecordChange(path);
+}
+void RecordChange(Shard& shard, const RemoveRequest& request) { RecordChange(shard, request.path); }
+void RecordChange(Shard& shard, const RenameRequest& request) {
+  RecordChange(shard, request.source);
+  RecordChange(shard, request.target);
+}
+
 // For the versions of TakePreparedRemoval.
 template <typename MetaRequest>
 Task<Result<RemoveReply>> SendPrepared(ClusterLink& link, MetaRequest request,
@@ -89,6 +98,7 @@ Task<Result<FileId>> RemoveName(Shard& shard, RemovalTable::Removal& removal, Me
   Task<Result<RemoveReply>> call = is_prepared ? SendPrepared(link, request, removal.file)
                                                : SendUnprepared(link, request, removal.file);
   const Result<RemoveReply> reply = co_await call;
+  RecordChange(shard, request);
   if (const FileId id = removal.file; reply.ok() && id != 0 && reply->removed_file == 0) {
     Shard& owner = shard.mount().GetShard(id);
     owner.Post([&owner, id] {
@@ -125,6 +135,7 @@ void ReplyToRemoval(Shard& shard, Request& request, std::shared_ptr<RemovalTable
 Task<Status> SendDirectoryRemoval(Shard& shard, RemoveRequest remove) {
   SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
                          co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
+  RecordChange(shard, remove);
   shard.mount().kernel_directories().RecordRemoval(remove.path, reply.removed_file);
   co_return Status();
 }
@@ -196,7 +207,9 @@ Task<Result<CreateReply>> SendCreate(Shard& shard, const CreateRequest& create) 
   }
   SF_CO_RETURN_IF_ERROR(reservation);
   shard.mount().hints().ForgetDirectory(create.path.base);
-  co_return co_await shard.link().CallMeta(create);
+  Result<CreateReply> reply = co_await shard.link().CallMeta(create);
+  RecordChange(shard, create.path);
+  co_return reply;
 }
 
 Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference path, mode_t mode,
@@ -236,6 +249,7 @@ Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path)
   ForbidInterruption(request);
   const LinkRequest link{id, std::move(path), DescribeCaller(request.caller())};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(link));
+  RecordChange(shard, link.path);
   std::uint64_t size = 0;
   if (info.type == FileType::kRegular) {
     SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));

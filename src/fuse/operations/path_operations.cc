@@ -139,8 +139,8 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
       shard.mount().retries().BeginLookup(request.caller().pid, shard.loop().Now());
   bool has_waited = false;
   for (FileId deleted_id = 0;;) {
-    TimePoint start_time;
-    const Result<FileInfo> result = co_await LookUpName(shard, request, path, start_time);
+    LookupOrigin origin;
+    const Result<FileInfo> result = co_await LookUpName(shard, request, path, origin);
     shard.mount().hints().RecordSearch(request.caller().pid, path.base, shard.loop().Now());
     if (result.status().code() == ENOENT) shard.mount().kernel_directories().RecordRemoval(path, 0);
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, result);
@@ -155,7 +155,7 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
     }
     const bool is_answered = co_await ReplyIfRenamedConcurrently(shard, request, path, info);
     if (is_answered) co_return Status();
-    shard.mount().hints().SaveLookup(request.caller().pid, path, info, start_time,
+    shard.mount().hints().SaveLookup(request.caller().pid, path, info, origin.start_time,
                                      shard.loop().Now());
     // After a restore of etcd, a name can lead to a deleted file for good.
     if (is_retrying && std::exchange(deleted_id, info.id) != info.id) {
@@ -164,7 +164,7 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
     }
     const auto previous = shard.mount().kernel_directories().FindPermissions(info.id);
     RecordLookup(shard.mount(), path, info);
-    ReplyEntry(shard, request, info, start_time, previous);
+    ReplyEntry(shard, request, info, origin, previous);
     co_return Status();
   }
 }
@@ -182,6 +182,7 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
   co_await UpdateKernelNamesOfChildren(shard, id);
   if (&shard == &shard.mount().GetNamespaceShard()) {
     std::optional<FileInfo> directory = co_await PrepareOpen(shard, request, id);
+    if (!directory) directory = co_await FindWalkedDirectory(shard, request.caller().pid, id);
     if (directory && !shard.mount().kernel_directories().HasOutdatedName(*directory)) {
       shard.mount().directories().PrepareReply(*directory, shard.loop().Now());
       const fuse_entry_param entry = MakeEntry(*directory, 0);

@@ -7,6 +7,8 @@ namespace {
 
 // A single command makes fewer, and would gain nothing from a lease.
 constexpr std::size_t kReadCountBeforeAcquisition = 16;
+// Since the holder's last write. The next one then waits for the revocation.
+constexpr std::size_t kReadCountBeforeSharing = 256;
 // It allows for clocks that run at different rates.
 constexpr Duration kRevocationTime = LeasedStore::kTerm * 5 / 4;
 // Bounds the share of the time for which a service's lease delays the writes of the others.
@@ -34,6 +36,8 @@ Task<Result<TransactionResult>> LeasedStore::Execute(Transaction transaction) {
 
 Task<Result<TransactionResult>> LeasedStore::Read(Transaction transaction) {
   const TimePoint start_time = loop_.Now();
+  if (held_revision_ != 0 && std::ranges::any_of(transaction.reads, IsNamespaceRange))
+    NoteExclusiveRead();
   if (GetCacheRevision() != 0 && start_time < expiry_) {
     if (auto values = cache_.Find(transaction.reads)) {
       TransactionResult result = latest_result_;
@@ -67,7 +71,7 @@ Task<Result<TransactionResult>> LeasedStore::Read(Transaction transaction) {
 }
 
 void LeasedStore::NoteUncachedRead() {
-  if (++uncached_read_count_ < kReadCountBeforeAcquisition || acquisition_.size() != 0) return;
+  if (++read_count_ < kReadCountBeforeAcquisition || acquisition_.size() != 0) return;
   if (IsLeaseAvailable() && loop_.Now() >= next_acquisition_time_) {
     acquisition_.Spawn(AcquireLease());
   } else if (loop_.Now() >= next_sharing_time_ && sharing_.size() == 0) {
@@ -75,14 +79,21 @@ void LeasedStore::NoteUncachedRead() {
   }
 }
 
+// Only a shared lease is passed on to mounts.
+void LeasedStore::NoteExclusiveRead() {
+  if (++read_count_ >= kReadCountBeforeSharing && loop_.Now() >= next_sharing_time_ &&
+      sharing_.size() == 0)
+    sharing_.Spawn(ShareLeaseIfIdle());
+}
+
 Task<> LeasedStore::ShareLeaseIfIdle() {
   const Result<Stored<Marker>> mutation = co_await ReadValue<Marker>(store_, kLastMutationKey);
-  const std::size_t read_count = uncached_read_count_;
+  const std::size_t read_count = read_count_;
   co_await SleepFor(loop_, kIdleTimeBeforeSharing);
   // The reads of a command that has ended would gain nothing.
-  if (!mutation.ok() || uncached_read_count_ <= read_count) co_return;
+  if (!mutation.ok() || read_count_ <= read_count) co_return;
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  if (GetCacheRevision() != 0 || observed_lease_.value.state == State::kShared) co_return;
+  if (shared_revision_ != 0 || observed_lease_.value.state == State::kShared) co_return;
   const Transaction write{.comparisons = {{kCacheLeaseKey, observed_lease_.revision},
                                           {kLastMutationKey, mutation->revision}},
                           .puts = {{kCacheLeaseKey, EncodeValue(CacheLease{State::kShared})}}};
@@ -116,6 +127,7 @@ Task<Result<TransactionResult>> LeasedStore::Write(Transaction transaction) {
   transaction.comparisons.push_back({kCacheLeaseKey, held_revision});
   if (held_revision == 0) co_return co_await store_.Execute(std::move(transaction));
 
+  read_count_ = 0;
   std::optional<Revision> revision;
   cache_.BeginWrite(transaction);
   const ScopeExit end_write([&] {
@@ -146,7 +158,7 @@ void LeasedStore::DropLease(Duration retry_delay) {
   if (held_revision_ != 0) dropped_revision_ = std::exchange(held_revision_, 0);
   shared_revision_ = 0;
   cache_.Clear();
-  uncached_read_count_ = 0;
+  read_count_ = 0;
   next_acquisition_time_ = std::max(next_acquisition_time_, loop_.Now() + retry_delay);
 }
 

@@ -34,6 +34,10 @@ class LeasedStore final : public KeyValueStore {
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
 
+  // Unless this is 0, no service changes the namespace before `expiry`.
+  Revision shared_revision() const { return shared_revision_; }
+  TimePoint expiry() const { return expiry_; }
+
  private:
   Task<Result<TransactionResult>> Read(Transaction transaction);
   Task<Result<TransactionResult>> Write(Transaction transaction);
@@ -51,6 +55,7 @@ class LeasedStore final : public KeyValueStore {
   void AdoptSharedLease(const TransactionResult& result, TimePoint start_time);
   void DropSharedLease();
   void NoteUncachedRead();
+  void NoteExclusiveRead();
   Task<> AcquireLease();
   Task<> ShareLeaseIfIdle();
   Task<Status> RemoveUnheldLease();
@@ -67,7 +72,8 @@ class LeasedStore final : public KeyValueStore {
 
   Stored<CacheLease> observed_lease_;
   Revision observation_revision_ = 0;
-  std::size_t uncached_read_count_ = 0;
+  // Of namespace keys: without a lease, or under the exclusive one since the last write.
+  std::size_t read_count_ = 0;
   TimePoint next_acquisition_time_;
   TimePoint next_sharing_time_;
   Semaphore mutex_;  // Of the writes of the key.

@@ -29,23 +29,25 @@ void PathHints::Record(const std::string& key, const EntryRecord& entry) {
   entries_[hash] = entry;
 }
 
-void PathHints::PredictKeys(const PathReference& path, bool needs_parent,
-                            std::vector<KeyRange>& keys) const {
-  if (path.path.size() > kMaxPathSize) return;
+FileId PathHints::PredictKeys(const PathReference& path, bool needs_parent,
+                              std::vector<KeyRange>& keys) const {
+  if (path.path.size() > kMaxPathSize) return 0;
   std::string_view rest = path.path;
   EntryRecord file{rest.starts_with('/') ? kRootDirectoryId : path.base, FileType::kDirectory};
   std::string_view name = TakeComponent(rest);
   for (std::size_t depth = 0; !name.empty(); ++depth) {
-    if (depth == kMaxPredictedDepth || file.type != FileType::kDirectory) return;
+    if (depth == kMaxPredictedDepth || file.type != FileType::kDirectory) return 0;
     keys.push_back({kEntries.GetKey(file.id, name)});
     const auto hint = entries_.find(std::hash<std::string>()(keys.back().key));
     name = TakeComponent(rest);
     if (needs_parent && name.empty()) keys.push_back({kFiles.GetKey(file.id)});
-    if (hint == entries_.end()) return;
+    if (hint == entries_.end()) return 0;
     file = hint->second;
   }
   keys.push_back({kFiles.GetKey(file.id)});
-  if (file.type == FileType::kDirectory) keys.push_back({kDirectoryTimes.GetKey(file.id)});
+  if (file.type != FileType::kDirectory) return 0;
+  keys.push_back({kDirectoryTimes.GetKey(file.id)});
+  return file.id;
 }
 
 }  // namespace stripeflow::meta

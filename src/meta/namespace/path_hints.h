@@ -16,8 +16,9 @@ class PathHints {
   void Record(const std::string& key, const EntryRecord& entry);
 
   // Appends the keys of the entries along `path`, and of the file at its end. With
-  // `needs_parent`, also the key of its directory.
-  void PredictKeys(const PathReference& path, bool needs_parent, std::vector<KeyRange>& keys) const;
+  // `needs_parent`, also the key of its directory. Returns the probable directory at its end, or 0.
+  FileId PredictKeys(const PathReference& path, bool needs_parent,
+                     std::vector<KeyRange>& keys) const;
 
  private:
   std::unordered_map<std::size_t, EntryRecord> entries_;  // By the hash of the key.

@@ -1,0 +1,153 @@
+#include "fuse/names/path_walks.h"
+
+#include <algorithm>
+#include <span>
+
+namespace stripeflow::mount {
+namespace {
+
+// How long a thread may take to process its reply.
+constexpr Duration kReplyLifetime = 1s;
+// It frees the walks that the kernel has not finished.
+constexpr Duration kWalkLifetime = 60s;
+
+using Names = std::vector<std::string_view>;
+
+Names SplitPath(std::string_view path) {
+  Names names;
+  while (!path.empty()) {
+    const std::string_view name = path.substr(0, path.find('/'));
+    path.remove_prefix(std::min(name.size() + 1, path.size()));
+    if (!name.empty() && name != ".") names.push_back(name);
+  }
+  return names;
+}
+
+// The first lookup of a later call with the same path must differ from all that a walk answers.
+bool MayFetchName(std::string_view name, const Names& names) {
+  return name != ".." && name.size() <= kMaxNameSize && std::ranges::count(names, name) == 1;
+}
+
+}  // namespace
+
+std::shared_ptr<PathWalk> PathWalk::Plan(PathCall call, const PathReference& first,
+                                         const PathWalk* previous) {
+  auto walk =
+      std::make_shared<PathWalk>(PathWalk{.call = std::move(call), .request = {first.base}});
+  const Names names = SplitPath(walk->call.path);
+  const auto begin = std::ranges::find(names, first.path);
+  if (begin == names.end() || !MayFetchName(*begin, names)) return nullptr;
+  walk->directory_count = names.end() - begin - 1;
+  auto end = names.end();
+  if (const Names target = SplitPath(walk->call.target_path); !target.empty()) {
+    end = std::mismatch(names.begin(), names.end() - 1, target.begin(), target.end() - 1).first;
+    if (end <= begin) return nullptr;
+    walk->precedes_second_walk =
+        previous == nullptr || !previous->precedes_second_walk || previous->call != walk->call;
+    if (!walk->precedes_second_walk && end == names.end() - 1 && target.size() == names.size()) {
+      ++end;
+      if (MayFetchName(target.back(), target) && target.back() != names.back())
+        walk->request.sibling_name = target.back();
+    }
+  }
+  for (const std::string_view name : std::span(begin, end)) {
+    if (!MayFetchName(name, names) ||
+        walk->request.names.size() == LookupPathRequest::kMaxNameCount) {
+      walk->request.sibling_name.clear();
+      break;
+    }
+    walk->request.names.emplace_back(name);
+  }
+  return walk;
+}
+
+void PathWalk::OmitLastNames() {
+  request.sibling_name.clear();
+  if (directory_count != 0 && request.names.size() > directory_count) request.names.pop_back();
+}
+
+std::optional<PathReference> PathWalk::GetNextPath() const {
+  const bool is_sibling = answered_count == request.names.size() && !request.sibling_name.empty();
+  const std::size_t index = is_sibling ? answered_count - 1 : answered_count;
+  if (index == 0 || index >= request.names.size() || index > reply.files.size() ||
+      reply.files[index - 1].type != FileType::kDirectory) {
+    return std::nullopt;
+  }
+  return PathReference{reply.files[index - 1].id,
+                       is_sibling ? request.sibling_name : request.names[index]};
+}
+
+Result<FileInfo> PathWalk::GetNextResult() const {
+  const std::size_t index = answered_count;
+  if (index < reply.files.size()) return reply.files[index];
+  if (index < request.names.size()) return MakeSystemError(request.names[index], ENOENT);
+  if (reply.sibling) return *reply.sibling;
+  return MakeSystemError(request.sibling_name, ENOENT);
+}
+
+void PathWalks::Add(pid_t thread_id, WalkPtr walk) {
+  const std::scoped_lock lock(mutex_);
+  walks_[thread_id] = std::move(walk);
+}
+
+PathWalks::WalkPtr PathWalks::Take(pid_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = walks_.extract(thread_id);
+  return entry.empty() ? nullptr : entry.mapped();
+}
+
+std::size_t PathWalks::GetBucketIndex(const PathReference& path) {
+  return (path.base + std::hash<std::string>()(path.path)) % kBucketCount;
+}
+
+void PathWalks::RecordChange(const PathReference& path) {
+  const std::scoped_lock lock(mutex_);
+  last_changes_[GetBucketIndex(path)] = last_changes_[GetBucketIndex({path.base})] =
+      ++change_count_;
+}
+
+std::uint64_t PathWalks::GetChangeCount() const {
+  const std::scoped_lock lock(mutex_);
+  return change_count_;
+}
+
+bool PathWalks::MayHaveChanged(const PathReference& path, const PathWalk& walk) const {
+  const std::scoped_lock lock(mutex_);
+  return last_changes_[GetBucketIndex(path)] > walk.change_count;
+}
+
+bool PathWalks::MayContinue(const PathWalk& walk, const PathReference& path, TimePoint now) const {
+  const std::optional<PathReference> next = walk.GetNextPath();
+  return next && HaveEqualFields(*next, path) && !MayHaveChanged(path, walk) &&
+         (now < walk.reply_time + kMaxAttributeAge || !walk.GetNextResult().ok());
+}
+
+void PathWalks::RecordDelayedReply(const FileInfo& directory, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  DelayedReply& reply = delayed_replies_[directory.id];
+  if (now >= reply.expiry || directory.permission_version > reply.permission_version)
+    reply = {directory.permission_version, directory.change_time_ns};
+  reply.min_change_time_ns = std::min(reply.min_change_time_ns, directory.change_time_ns);
+  reply.expiry = now + kReplyLifetime;
+}
+
+// DirectoryPermissions handles a change of the permissions.
+bool PathWalks::MayHideTimes(const FileInfo& directory, TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = delayed_replies_.find(directory.id);
+  return found != delayed_replies_.end() && now < found->second.expiry &&
+         found->second.permission_version == directory.permission_version &&
+         found->second.min_change_time_ns < directory.change_time_ns;
+}
+
+void PathWalks::RemoveExpired(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(walks_, [now](const auto& entry) {
+    const Duration age = now - entry.second->reply_time;
+    if (age < kMaxAttributeAge) return false;
+    return age >= kWalkLifetime || !entry.second->GetNextPath();
+  });
+  std::erase_if(delayed_replies_, [now](const auto& entry) { return now >= entry.second.expiry; });
+}
+
+}  // namespace stripeflow::mount

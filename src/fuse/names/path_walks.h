@@ -1,0 +1,90 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/event_loop.h"
+#include "fuse/callers/call_identity.h"
+#include "protocol/meta_path_messages.h"
+
+namespace stripeflow::mount {
+
+// The lookups that a system call will make from one of its directories on, and their results.
+struct PathWalk {
+  // Returns the walk of `call` from the lookup of `first` on, or null if that is not in its path.
+  // A rename walks to its directory twice, and only then looks its names up.
+  static std::shared_ptr<PathWalk> Plan(PathCall call, const PathReference& first,
+                                        const PathWalk* previous);
+
+  // Leaves the names in the last directory to other lookups.
+  void OmitLastNames();
+  // The lookup that is due, if `reply` answers it.
+  std::optional<PathReference> GetNextPath() const;
+  // Returns the result of that lookup.
+  Result<FileInfo> GetNextResult() const;
+
+  PathCall call;
+  LookupPathRequest request;
+  // The number of names in the path from `request.names[0]` on, without the last one.
+  std::size_t directory_count = 0;
+  bool precedes_second_walk = false;
+
+  LookupPathReply reply;
+  std::size_t answered_count = 0;
+  // From before the request was sent.
+  TimePoint start_time;
+  std::uint64_t change_count = 0;
+  TimePoint reply_time;
+};
+
+// The last walk of each thread, and the mount's own changes that outdate it. Thread-safe.
+class PathWalks {
+ public:
+  using WalkPtr = std::shared_ptr<PathWalk>;
+
+  // The age up to which a walk gives the attributes of a file. DirectoryPermissions must still know
+  // of each later reply. An absent name has no limit, since its call may wait long for a lock.
+  static constexpr Duration kMaxAttributeAge = 500ms;
+
+  void Add(pid_t thread_id, WalkPtr walk);
+  WalkPtr Take(pid_t thread_id);
+
+  // Call it after each change through this mount. `path` has one name, or none for a directory's
+  // attributes, which the change of a name includes.
+  void RecordChange(const PathReference& path);
+  std::uint64_t GetChangeCount() const;
+  bool MayHaveChanged(const PathReference& path, const PathWalk& walk) const;
+  // Whether the next result of `walk` may answer a lookup of `path` in the same system call.
+  bool MayContinue(const PathWalk& walk, const PathReference& path, TimePoint now) const;
+
+  // The kernel discards the attributes in a reply if it has applied another one since the request.
+  // Call the first for each reply from an earlier lookup's result. The second returns whether such
+  // a reply could thus hide the times of `directory`.
+  void RecordDelayedReply(const FileInfo& directory, TimePoint now);
+  bool MayHideTimes(const FileInfo& directory, TimePoint now) const;
+
+  void RemoveExpired(TimePoint now);
+
+ private:
+  struct DelayedReply {
+    std::uint64_t permission_version = 0;
+    std::int64_t min_change_time_ns = 0;
+    TimePoint expiry = TimePoint::min();
+  };
+
+  static constexpr std::size_t kBucketCount = 32749;
+
+  static std::size_t GetBucketIndex(const PathReference& path);
+
+  mutable std::mutex mutex_;
+  std::unordered_map<pid_t, WalkPtr> walks_;
+  std::uint64_t change_count_ = 0;
+  // `change_count_` after the last change of any path in the bucket.
+  std::vector<std::uint64_t> last_changes_ = std::vector<std::uint64_t>(kBucketCount);
+  std::unordered_map<FileId, DelayedReply> delayed_replies_;
+};
+
+}  // namespace stripeflow::mount
