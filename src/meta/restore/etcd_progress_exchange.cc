@@ -6,6 +6,8 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr Duration kMaxReplyDelay = 1s;
+// Meanwhile the witnesses of a user's change usually get its progress, and no other server need.
+constexpr Duration kNotificationDelay = 5ms;
 // After this time, one more server is asked to save a change.
 constexpr Duration kHedgeDelay = 50ms;
 // TrySave does not wait for a witness that is silent for this long, once another has saved.
@@ -30,15 +32,25 @@ void EtcdProgressExchange::SetClusterId(std::uint64_t cluster_id) {
   if (progress_.cluster_id != cluster_id) progress_ = {};
 }
 
-void EtcdProgressExchange::Advance(const EtcdProgress& progress) {
+bool EtcdProgressExchange::MergeProgress(const EtcdProgress& progress) {
   const bool is_foreign = cluster_id_ != 0 && progress.cluster_id != cluster_id_;
-  if (!is_foreign && progress_.Merge(progress)) {
-    // One server gets it at once, so that the cost of a change does not grow with the cluster.
-    const auto reply = std::ranges::find_if(
-        delayed_replies_, [](const DelayedReply& other) { return !other.requires_save.is_set(); });
-    if (reply != delayed_replies_.end()) reply->requires_save.Set(false);
-  }
+  const bool has_later_entry = !is_foreign && progress_.Merge(progress);
   database_.AnnounceProgress(progress_);
+  return has_later_entry;
+}
+
+void EtcdProgressExchange::Advance(const EtcdProgress& progress) {
+  if (!MergeProgress(progress)) return;
+  is_progress_sent_ = false;
+  if (notification_.size() == 0) notification_.Spawn(NotifyOneServer());
+}
+
+// Only one server gets it early, so that the cost of a change does not grow with the cluster.
+Task<> EtcdProgressExchange::NotifyOneServer() {
+  co_await SleepFor(loop_, kNotificationDelay);
+  const auto reply = std::ranges::find_if(
+      delayed_replies_, [](const DelayedReply& other) { return !other.requires_save.is_set(); });
+  if (!is_progress_sent_ && reply != delayed_replies_.end()) reply->requires_save.Set(false);
 }
 
 Task<Result<RaftEntryId>> EtcdProgressExchange::GetDistinctEntry() {
@@ -58,22 +70,33 @@ void EtcdProgressExchange::AnnounceRollback(const RaftEntryId& entry) {
 
 Task<Result<ExchangeEtcdProgressReply>> EtcdProgressExchange::Exchange(
     SessionPtr session, ExchangeEtcdProgressRequest request) {
-  Advance(request.progress);
+  MergeProgress(request.progress);
   const TimePoint deadline = loop_.Now() + kMaxReplyDelay;
   Witness& witness = witnesses_[request.server];
   witness.session.reset();
   witness.saved_change = {};
-  if (request.saved_change)
-    witness = {session, *request.saved_change, witness.live_incarnation, deadline};
+  if (request.saved_change) {
+    witness.session = session;
+    witness.saved_change = *request.saved_change;
+    witness.reply_time = deadline;
+  }
   const auto reply =
       delayed_replies_.insert(delayed_replies_.end(), {request.server, Promise<bool>(loop_)});
   const ScopeExit erase_reply([&] { delayed_replies_.erase(reply); });
   request_arrived_.NotifyAll();
   // RunSaveRound may select this server even if the reply is not delayed.
   co_await YieldToLoop(loop_);
-  if (progress_.IsAfter(request.progress)) reply->requires_save.Set(false);
+  // Under load, the progress has advanced since each reply. A server that has got the last reply
+  // therefore waits, or all servers would call without a pause.
+  const bool has_last_reply =
+      witness.sent_progress && !witness.sent_progress->IsAfter(request.progress);
+  const bool is_notification_overdue = !is_progress_sent_ && notification_.size() == 0;
+  if (progress_.IsAfter(request.progress) && (!has_last_reply || is_notification_overdue))
+    reply->requires_save.Set(false);
   const std::optional<bool> requires_save = co_await reply->requires_save.WaitUntil(deadline);
   if (request.saved_change) witness.reply_time = loop_.Now();
+  witness.sent_progress = progress_;
+  is_progress_sent_ = true;
   co_return ExchangeEtcdProgressReply{progress_, requires_save.value_or(false)};
 }
 

@@ -50,6 +50,11 @@ class EtcdProgressExchange {
   Task<Status> SaveLastChange();
   // For replies that acknowledge no change. It also returns if the remaining witnesses are silent.
   Task<> TrySaveLastChange() { return TrySave(progress_.last_change); }
+  // The same for a reply that shows no change after `revision`.
+  Task<> TrySaveChangesThrough(Revision revision) {
+    const EtcdChange& last = progress_.last_change;
+    return TrySave(std::min(last, EtcdChange{last.generation, revision}));
+  }
 
  private:
   struct Witness {
@@ -57,12 +62,15 @@ class EtcdProgressExchange {
     EtcdChange saved_change;
     Incarnation live_incarnation = 0;  // 0 unless its disk is live.
     TimePoint reply_time;              // Of the last reply, or the deadline of a delayed one.
+    std::optional<EtcdProgress> sent_progress;
   };
   struct DelayedReply {
     ServerId server = 0;
     Promise<bool> requires_save;
   };
 
+  bool MergeProgress(const EtcdProgress& progress);
+  Task<> NotifyOneServer();
   Task<> TrySave(EtcdChange change);
   Task<> RunSaveRound();
   void RequestSaves(const EtcdChange& change, std::size_t& remaining_count);
@@ -77,6 +85,7 @@ class EtcdProgressExchange {
   const bool expects_keepers_;
   std::uint64_t cluster_id_ = 0;
   EtcdProgress progress_;
+  bool is_progress_sent_ = true;  // Some server has got the entry of `progress_`.
   std::list<DelayedReply> delayed_replies_;  // Oldest first.
   std::map<ServerId, Witness> witnesses_;
   Revision view_revision_ = 0;
@@ -85,6 +94,7 @@ class EtcdProgressExchange {
   Condition request_arrived_;
   Condition round_ended_;
   TaskScope worker_;
+  TaskScope notification_;
 };
 
 }  // namespace stripeflow::meta
