@@ -37,6 +37,7 @@
 #include "meta/restore/etcd_progress_sampler.h"
 #include "meta/restore/restore_manager.h"
 #include "meta/restore/revision_mapper.h"
+#include "meta/restore/shown_revision.h"
 #include "meta/restore/skipped_files.h"
 #include "meta/restore/witness_updater.h"
 #include "meta/service_metrics.h"
@@ -76,6 +77,11 @@ constexpr bool kNeedsWitnesses =
               ReleaseOrphanRequest, GetClaimRequest, AnswerClaimRequest, ListMountsRequest,
               ForgetMountRequest, FindMovedFileRequest, GetExtendedAttributesRequest>;
 
+// These are routed by RouteLookup, and wait only for the witnesses of the changes that they show.
+template <typename Request>
+constexpr bool kIsLookup =
+    !kIsNoneOf<Request, LookupRequest, LookupPathRequest, PrepareCreateRequest>;
+
 // Leases, open files and failovers depend on the exceptions. A process has few of them in progress.
 template <typename Request>
 constexpr bool kIsUserCall =
@@ -102,10 +108,12 @@ class RunningService final : public MetaService {
         sampler_(loop, guard_, database_, *exchange_, settings.cluster_id),
         leased_store_(loop, sampler_),
         batching_store_(loop, leased_store_),
-        store_(batching_store_),
+        sampled_store_(batching_store_, sampler_),
+        store_(sampled_store_),
         space_(loop, database_),
         runner_(loop, store_),
-        markers_(leased_store_),
+        sampled_control_store_(leased_store_, sampler_),
+        markers_(sampled_control_store_),
         control_store_(loop, markers_, kMaxControlQueueTime),
         control_runner_(loop, control_store_),
         operations_(loop),
@@ -163,8 +171,8 @@ class RunningService final : public MetaService {
 
  private:
   void RouteNamespaceCalls() {
-    RouteOperation<LookupRequest>("lookup", std::bind_front(LookUpFile, std::ref(hints_)));
-    RouteOperation<LookupPathRequest>(
+    RouteLookup<LookupRequest>("lookup", std::bind_front(LookUpFile, std::ref(hints_)));
+    RouteLookup<LookupPathRequest>(
         "lookup", std::bind_front(LookUpPath, std::cref(runner_.loop()), std::cref(leased_store_),
                                   std::ref(hints_)));
     RouteOperation<ReadDirectoryRequest>(
@@ -182,7 +190,7 @@ class RunningService final : public MetaService {
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     // Clients probe with it while their calls wait.
     RouteControlOperation<GetRequestEpochRequest>("get_request_epoch", GetRequestEpoch);
-    RouteOperation<PrepareCreateRequest>(
+    RouteLookup<PrepareCreateRequest>(
         "prepare_create", [this](Operation& operation, const PrepareCreateRequest& request) {
           reservations_.RecordUse(runner_.loop().Now());
           return tree_.PrepareCreate(operation, request);
@@ -357,7 +365,7 @@ class RunningService final : public MetaService {
         [this, &counter = call_counters_[name], handler](CallContext& context, Request request) {
           Task<Result<typename Request::Reply>> call = handler(context, std::move(request));
           if (kNeedsConfirmedEtcd<Request>)
-            call = RunIfConfirmed(std::move(call), kNeedsWitnesses<Request>);
+            call = RunIfConfirmed(std::move(call), kNeedsWitnesses<Request>, kIsLookup<Request>);
           call = counter.Measure(runner_.loop(), std::move(call));
           return kIsUserCall<Request> ? RunUserCall(context.session->id(), std::move(call))
                                       : std::move(call);
@@ -372,7 +380,8 @@ class RunningService final : public MetaService {
   }
 
   template <typename Reply>
-  Task<Result<Reply>> RunIfConfirmed(Task<Result<Reply>> call, bool needs_witnesses) {
+  Task<Result<Reply>> RunIfConfirmed(Task<Result<Reply>> call, bool needs_witnesses,
+                                     bool is_lookup = false) {
     if (expects_progress_keepers_ && views_.cached_view().servers.empty()) {
       SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
       // Only a server's disk tells a new cluster from one whose etcd has lost its data.
@@ -389,7 +398,7 @@ class RunningService final : public MetaService {
     exchange_->NoteView(views_.cached_view());
     if (needs_witnesses) {
       SF_CO_RETURN_IF_ERROR(co_await exchange_->SaveLastChange());
-    } else {
+    } else if (!is_lookup) {
       co_await exchange_->TrySaveLastChange();
     }
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
@@ -435,7 +444,31 @@ class RunningService final : public MetaService {
     });
   }
 
-  // The same for a request without an id, which must not wait behind users' calls.
+  // The same for a request that changes nothing.
+  template <typename Request, typename Body>
+  void RouteLookup(std::string_view name, Body body) {
+    RouteCall<Request>(name, [this, body](CallContext& context, Request request) {
+      return RunLookup<Request, typename Request::Reply>(context,
+                                                         BindRequest(body, std::move(request)));
+    });
+  }
+
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> RunLookup(const CallContext& context, OperationRunner::Body<Reply> body) {
+    ShownRevisionTracker tracker(store_);
+    OperationRunner runner(runner_.loop(), tracker);
+    auto lookup = RunWithPermit<Request>(context, runner.Run<Reply>(std::move(body)));
+    Result<Reply> reply = co_await lookup;
+    SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
+    Revision revision = tracker.shown_revision();
+    if constexpr (std::is_same_v<Request, PrepareCreateRequest>)
+      revision = std::max({revision, views_.cached_view().revision, tree_.GetFileIdRevision()});
+    exchange_->NoteView(views_.cached_view());
+    co_await exchange_->TrySaveChangesThrough(revision);
+    co_return reply;
+  }
+
+  // As RouteOperation, for a request without an id that must not wait behind users' calls.
   template <typename Request, typename Body>
   void RouteControlOperation(std::string_view name, Body body) {
     Route<Request>(name, [this, body](Request request) {
@@ -563,9 +596,11 @@ class RunningService final : public MetaService {
   EtcdProgressSampler sampler_;
   LeasedStore leased_store_;
   BatchingStore batching_store_;
+  SampledStore sampled_store_;
   RecordingStore store_;
   SpaceLimiter space_;
   OperationRunner runner_;
+  SampledStore sampled_control_store_;
   MarkerTracker markers_;
   // For the leases of servers and sessions, and for what a heartbeat returns. Users' calls never
   // enter these queues.

@@ -164,7 +164,7 @@ Task<> BatchingStore::ExecuteReads(Batch batch) {
       request.result.Set(result.status());
       continue;
     }
-    TransactionResult share{result->is_applied, result->revision};
+    TransactionResult share{result->is_applied, result->revision, {}, result->term};
     for (const KeyRange& range : request.transaction.reads) {
       share.ranges.push_back(result->ranges[indexes[get_identity(range)]]);
     }

@@ -33,6 +33,8 @@ class DirectoryTree {
   Task<Result<EmptyReply>> ReleaseOrphan(Operation& operation, const ReleaseOrphanRequest& request);
   Task<Result<EmptyReply>> DeleteUnknownFile(Operation& operation,
                                              const DeleteUnknownFileRequest& request);
+  // Of the change that has reserved the ids of new files.
+  Revision GetFileIdRevision() const { return file_ids_.block_revision(); }
 
  private:
   Task<Status> PrefetchForCreate(Operation& operation, const CreateRequest& request);

@@ -13,19 +13,21 @@ Task<Result<FileId>> FileIdAllocator::Allocate(Revision view_revision) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   if (!has_id()) {
     auto reservation =
-        runner_.Run<FileId>([this](Operation& operation) { return ReserveBlock(operation); });
-    SF_CO_ASSIGN_OR_RETURN(next_id_, co_await reservation);
+        runner_.Run<Block>([this](Operation& operation) { return ReserveBlock(operation); });
+    SF_CO_ASSIGN_OR_RETURN(const Block block, co_await reservation);
+    next_id_ = block.first_id;
+    block_revision_ = block.revision;
     end_id_ = next_id_ + kBlockIdCount;
     block_view_revision_ = view_revision;
   }
   co_return next_id_++;
 }
 
-Task<Result<FileId>> FileIdAllocator::ReserveBlock(Operation& operation) {
+Task<Result<FileIdAllocator::Block>> FileIdAllocator::ReserveBlock(Operation& operation) {
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FileId>(kNextFileIdKey));
   const FileId first_id = std::max(stored.value, kRootDirectoryId + 1);
   operation.Write(kNextFileIdKey, first_id + kBlockIdCount);
-  co_return first_id;
+  co_return Block{first_id};
 }
 
 }  // namespace stripeflow::meta

@@ -13,14 +13,24 @@ class FileIdAllocator {
   // The id is from a block that was reserved after the membership change `view_revision`, which
   // makes PendingRepair::file_id_limit exact.
   Task<Result<FileId>> Allocate(Revision view_revision);
+  // Of the transaction that has reserved the latest block.
+  Revision block_revision() const { return block_revision_; }
 
  private:
-  Task<Result<FileId>> ReserveBlock(Operation& operation);
+  struct Block {
+    FileId first_id = 0;
+    Revision revision = kCommitRevision;
+    SF_FIELDS(first_id, revision)
+    friend void ResolveRevision(Block& block, Revision revision) { block.revision = revision; }
+  };
+
+  Task<Result<Block>> ReserveBlock(Operation& operation);
 
   OperationRunner& runner_;
   Semaphore mutex_;
   FileId next_id_ = 0;
   FileId end_id_ = 0;
+  Revision block_revision_ = 0;
   Revision block_view_revision_ = 0;
 };
 

@@ -85,7 +85,7 @@ class EtcdProgressExchange {
   const bool expects_keepers_;
   std::uint64_t cluster_id_ = 0;
   EtcdProgress progress_;
-  bool is_progress_sent_ = true;  // Some server has got the entry of `progress_`.
+  bool is_progress_sent_ = true;             // Some server has got the entry of `progress_`.
   std::list<DelayedReply> delayed_replies_;  // Oldest first.
   std::map<ServerId, Witness> witnesses_;
   Revision view_revision_ = 0;

@@ -1,5 +1,7 @@
 #include "meta/restore/etcd_progress_sampler.h"
 
+#include "meta/restore/shown_revision.h"
+
 namespace stripeflow::meta {
 namespace {
 
@@ -52,14 +54,34 @@ Task<Result<TransactionResult>> EtcdProgressSampler::Execute(Transaction transac
     generation_ = guard_.generation();
     // After a restore, the revision may be lower than before.
     required_revision_ = sampled_revision_ = 0;
+    latest_observation_.reset();
   }
-  // Each term gets progress, even if the database has no kLastWriterKey yet.
-  SF_CO_RETURN_IF_ERROR(co_await WaitForSample(std::max<Revision>(change.revision, 1)));
-  if (guard_.NoteChange(change)) {
-    exchange_.NoteWitnessRecord(std::move(witnesses.value), {generation, witnesses.revision});
-    exchange_.Advance({.cluster_id = cluster_id_, .last_change = change});
+  const bool has_new_witnesses =
+      !latest_observation_ || witnesses.revision > latest_observation_->witnesses.revision;
+  if (has_new_witnesses) announced_revision_.reset();
+  if (has_new_witnesses || change > latest_observation_->change) {
+    latest_observation_ = std::make_shared<Observation>(Observation{change, std::move(witnesses)});
+    is_latest_announced_ = false;
   }
   co_return result;
+}
+
+Task<Status> EtcdProgressSampler::WaitForChanges(Revision revision, std::uint64_t term) {
+  const std::shared_ptr<const Observation> observation = latest_observation_;
+  if (term != term_ || !observation)
+    co_return MakeError(kMetaUnavailableError, "etcd has left term={}", term);
+  if (is_latest_announced_ || announced_revision_ >= revision) co_return Status();
+  const auto& [change, witnesses] = *observation;
+  // Each term gets progress, even if the database has no kLastWriterKey yet.
+  SF_CO_RETURN_IF_ERROR(co_await WaitForSample(std::max<Revision>(change.revision, 1)));
+  if (!guard_.NoteChange(change)) co_return Status();
+  exchange_.NoteWitnessRecord(witnesses.value, {change.generation, witnesses.revision});
+  exchange_.Advance({.cluster_id = cluster_id_, .last_change = change});
+  if (term == term_ && change.generation == generation_) {
+    announced_revision_ = std::max(announced_revision_.value_or(0), change.revision);
+    is_latest_announced_ |= observation == latest_observation_;
+  }
+  co_return Status();
 }
 
 Task<Status> EtcdProgressSampler::WaitForSample(Revision revision) {
@@ -91,6 +113,15 @@ Task<> EtcdProgressSampler::SampleProgress() {
     // A member may answer before it has applied the change.
     if (!status.ok() || status->revision < expected_revision) co_await SleepFor(loop_, kRetryDelay);
   }
+}
+
+Task<Result<TransactionResult>> SampledStore::Execute(Transaction transaction) {
+  const ShownRevisionFinder finder(transaction);
+  Result<TransactionResult> result = co_await store_.Execute(std::move(transaction));
+  if (!result.ok() || !result->is_applied) co_return result;
+  SF_CO_RETURN_IF_ERROR(
+      co_await sampler_.WaitForChanges(finder.FindRevision(*result), result->term));
+  co_return result;
 }
 
 }  // namespace stripeflow::meta

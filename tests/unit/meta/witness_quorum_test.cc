@@ -1,4 +1,6 @@
 #include "meta/restore/witness_set.h"
+#include "protocol/meta_create_messages.h"
+#include "protocol/meta_path_messages.h"
 #include "protocol/meta_witness_messages.h"
 #include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
@@ -38,6 +40,8 @@ class WitnessQuorumTest : public MetaFixture {
       const auto reply = co_await meta.Call(request, GetDeadline());
       if (!reply.ok()) continue;
       progress = reply->progress;
+      ++reply_count_;
+      if (network_delay_ != Duration::zero()) co_await SleepFor(meta.loop(), network_delay_);
       if (!reply->requires_save) continue;
       saved_database_ = database_;
       ++save_count_;
@@ -76,6 +80,8 @@ class WitnessQuorumTest : public MetaFixture {
   std::vector<EtcdChange> saved_changes_;
   MemoryDatabase saved_database_;  // Includes all the progress that a server has saved.
   std::size_t save_count_ = 0;
+  std::size_t reply_count_ = 0;
+  Duration network_delay_{};
   bool saves_without_heartbeats_ = false;
   TaskScope tasks_;
 };
@@ -154,6 +160,122 @@ TEST_F(WitnessQuorumTest, ConcurrentChangesShareTheirFlushes) {
   for (const Status& status : RunTask(WhenAll(std::move(calls)))) EXPECT_TRUE(status.ok());
   // The changes span ten times the duration of a save.
   EXPECT_LE(save_count_, 13 * 5);
+}
+
+TEST_F(WitnessQuorumTest, OtherServersDoNotCallForEachChange) {
+  constexpr std::size_t kServerCount = 64;
+  network_delay_ = 10ms;
+  StartWitnesses(std::vector<Duration>(kServerCount, 1ms));
+  const auto create_directories = [&](int index) -> Task<> {
+    for (int count = 0;; ++count) {
+      co_await SleepFor(creator_->meta.loop(), index * 1ms);
+      const CreateRequest request{.path = {.path = fmt::format("/{}-{}", index, count)},
+                                  .type = FileType::kDirectory};
+      EXPECT_TRUE((co_await creator_->meta.Call(request, GetDeadline())).ok());
+    }
+  };
+  TaskScope creators;
+  for (int index = 0; index < 32; ++index) creators.Spawn(create_directories(index));
+  save_count_ = reply_count_ = 0;
+  simulator_.RunFor(2s);
+  // Each server gets a reply every second, and one server every 5 ms.
+  EXPECT_LE(reply_count_ - save_count_, 3 * kServerCount + 400);
+}
+
+// The witnesses take much longer to save a change than a lookup takes.
+class LookupWitnessTest : public WitnessQuorumTest {
+ protected:
+  LookupWitnessTest() {
+    StartWitnesses({500ms, 500ms, 500ms});
+    for (const char* path : {"/quiet", "/busy", "/busy/old", "/empty"})
+      directories_[path] = test::GetValue(CallService(MakeDirectoryRequest(path))).file;
+    simulator_.RunFor(2s);
+  }
+
+  static CreateRequest MakeDirectoryRequest(const std::string& path) {
+    return {.path = {.path = path}, .type = FileType::kDirectory};
+  }
+  template <typename Request>
+  Result<typename Request::Reply> CallService(const Request& request) {
+    return RunTask(creator_->meta.Call(request, GetDeadline()));
+  }
+  int GetLookupCode(PathReference path) {
+    return CallService(LookupRequest{.path = std::move(path)}).status().code();
+  }
+  // Returns once etcd has the change.
+  template <typename Request>
+  void StartChange(const Request& request) {
+    tasks_.Spawn(creator_->meta.Call(request, GetDeadline()), [](const auto& /*reply*/) {});
+    simulator_.RunFor(50ms);
+  }
+  void StartRemoval(const std::string& path) {
+    StartChange(RemoveRequest{.path = {.path = path},
+                              .is_directory = true,
+                              .expected = GetEntryVersion(directories_.at(path))});
+  }
+  bool HasMajoritySaved(const std::string& key = kLastMutationKey) {
+    const Revision revision = database_.Apply({.reads = {{key}}})->ranges[0].entries.at(0).revision;
+    return std::ranges::count_if(saved_changes_, [&](const EtcdChange& change) {
+             return change.revision >= revision;
+           }) >= 2;
+  }
+
+  std::map<std::string, FileInfo> directories_;
+};
+
+TEST_F(LookupWitnessTest, ALookupDoesNotWaitForAChangeOfOtherKeys) {
+  const PrepareCreateRequest preparation{directories_["/quiet"].id, "missing"};
+  ASSERT_TRUE(CallService(preparation).ok());
+  StartChange(MakeDirectoryRequest("/busy/new"));
+  EXPECT_EQ(GetLookupCode({.path = "/quiet"}), 0);
+  EXPECT_EQ(GetLookupCode({.path = "/quiet/missing"}), ENOENT);
+  EXPECT_EQ(GetLookupCode({.path = "/busy/old"}), 0);
+  const LookupPathRequest with_sibling{
+      .base = directories_["/quiet"].id, .names = {"missing"}, .sibling_name = "other"};
+  EXPECT_TRUE(CallService(with_sibling).ok());
+  EXPECT_TRUE(test::GetValue(CallService(preparation)).reservation);
+  EXPECT_FALSE(HasMajoritySaved());
+}
+
+TEST_F(LookupWitnessTest, ALookupWaitsForTheCreateThatItShows) {
+  StartChange(MakeDirectoryRequest("/busy/new"));
+  EXPECT_EQ(GetLookupCode({.path = "/busy/new"}), 0);
+  EXPECT_TRUE(HasMajoritySaved());
+}
+
+TEST_F(LookupWitnessTest, ALookupWaitsForTheRemovalThatItShows) {
+  StartRemoval("/busy/old");
+  EXPECT_EQ(GetLookupCode({.path = "/busy/old"}), ENOENT);
+  EXPECT_TRUE(HasMajoritySaved());
+}
+
+TEST_F(LookupWitnessTest, ALookupWaitsForTheRemovalOfItsDirectory) {
+  StartRemoval("/empty");
+  EXPECT_EQ(GetLookupCode({directories_["/empty"].id, "missing"}), ENOENT);
+  EXPECT_TRUE(HasMajoritySaved());
+}
+
+TEST_F(LookupWitnessTest, AReservationWaitsForItsBlockOfIds) {
+  // The new process has no block.
+  RestartServices();
+  simulator_.RunFor(3s);
+  const PrepareCreateRequest preparation{directories_["/quiet"].id, "missing"};
+  EXPECT_TRUE(test::GetValue(CallService(preparation)).reservation);
+  EXPECT_TRUE(HasMajoritySaved(kNextFileIdKey));
+}
+
+TEST_F(LookupWitnessTest, OnlyALookupThatShowsACreateNeedsItsProgress) {
+  faults_.is_status_unavailable = true;
+  StartChange(MakeDirectoryRequest("/busy/new"));
+  EXPECT_EQ(GetLookupCode({.path = "/quiet"}), 0);
+  EXPECT_EQ(GetLookupCode({.path = "/busy/new"}), ETIMEDOUT);
+}
+
+TEST_F(LookupWitnessTest, OnlyALookupThatShowsARemovalNeedsItsProgress) {
+  faults_.is_status_unavailable = true;
+  StartRemoval("/busy/old");
+  EXPECT_EQ(GetLookupCode({.path = "/quiet/missing"}), ENOENT);
+  EXPECT_EQ(GetLookupCode({.path = "/busy/old"}), ETIMEDOUT);
 }
 
 // A known issue. After a power loss of all hosts, etcd's members need to reach only the saved
