@@ -8,7 +8,8 @@ Task<Result<TransactionResult>> LogOrderedStore::Execute(Transaction transaction
   if (transaction.has_writes()) return store_.Execute(std::move(transaction));
   // Every member executes a logged transaction and delays all writes meanwhile. The time of a range
   // read grows with the keys in the range, whatever its limit, so it stays out of the log.
-  if (transaction.has_range_reads()) return ReadAfterBarrier(std::move(transaction));
+  if (transaction.has_range_reads() || transaction.reads.size() > kMaxLoggedReadCount)
+    return ReadAfterBarrier(std::move(transaction));
   transaction.deletions.push_back({kAbsentKey});
   return store_.Execute(std::move(transaction));
 }

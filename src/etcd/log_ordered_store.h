@@ -12,6 +12,9 @@ namespace stripeflow {
 // or is checked against the revision of such a write.
 class LogOrderedStore final : public KeyValueStore {
  public:
+  // etcd applies that many reads in about the time that a second request takes of its processor.
+  static constexpr std::size_t kMaxLoggedReadCount = 256;
+
   explicit LogOrderedStore(KeyValueStore& store) : store_(store) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
