@@ -39,7 +39,7 @@ class BatchingStore final : public KeyValueStore {
     std::deque<Request> requests;
     std::size_t worker_count = 0;
     std::size_t running_count = 0;  // The transactions in the workers' batches.
-    bool is_timed = false;  // LimitQueueTime is running.
+    bool is_timed = false;          // LimitQueueTime is running.
   };
 
   Task<> DrainQueue(Queue& queue);
