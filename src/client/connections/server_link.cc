@@ -23,12 +23,12 @@ ServerLink::ServerLink(ServerPool& pool, ServerId id, Channel& channel)
       loop_(pool.loop()),
       id_(id),
       channel_(channel),
-      windows_{Semaphore(loop_, kWindowSize), Semaphore(loop_, kWindowSize),
-               Semaphore(loop_, kWindowSize), Semaphore(loop_, kQueuedReadWindowSize)},
+      windows_{FlowWindow(loop_, kWindowSize), FlowWindow(loop_, kWindowSize),
+               FlowWindow(loop_, kWindowSize), FlowWindow(loop_, kQueuedReadWindowSize)},
       silence_timer_(loop_) {}
 
-Task<Semaphore::Permit> ServerLink::AcquireFlowPermit(FlowKind kind) {
-  Semaphore::Permit permit = co_await windows_[static_cast<std::size_t>(kind)].Acquire();
+Task<FlowWindow::Permit> ServerLink::AcquireFlowPermit(FlowKind kind, TimePoint start_time) {
+  FlowWindow::Permit permit = co_await windows_[static_cast<std::size_t>(kind)].Acquire(start_time);
   while (kind == FlowKind::kWrite && HasBacklog()) {
     const Duration backlog_age = loop_.Now() - backlog_start_time_;
     if (backlog_age < kMaxBacklogAge) break;

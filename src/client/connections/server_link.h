@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/async.h"
+#include "client/connections/flow_window.h"
 #include "net/channel.h"
 #include "protocol/data_messages.h"
 
@@ -28,8 +29,8 @@ class ServerLink {
   Channel& channel() { return channel_; }
 
   // Waits for room in the window. A write also waits while granted data is backing up, so that the
-  // server does not lend buffers that this client cannot fill.
-  Task<Semaphore::Permit> AcquireFlowPermit(FlowKind kind);
+  // server does not lend buffers that this client cannot fill. `start_time` is that of the slice.
+  Task<FlowWindow::Permit> AcquireFlowPermit(FlowKind kind, TimePoint start_time);
   // Call before sending a chunk.
   void RecordChunk();
 
@@ -67,7 +68,7 @@ class ServerLink {
   EventLoop& loop_;
   ServerId id_;
   Channel& channel_;
-  std::array<Semaphore, 4> windows_;
+  std::array<FlowWindow, 4> windows_;
   TimePoint backlog_start_time_;
   Version known_version_ = 0;
 

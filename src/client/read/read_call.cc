@@ -89,14 +89,14 @@ class ReadCall {
       homes.emplace_back(share.home, StagingLimiter::Role::kHome);
       if (call_.servers().IsActing(share.home)) slice.ExpectReconstructions();
     }
-    co_await call_.engine().read_staging.WaitForCapacity(std::move(homes));
+    co_await call_.engine().read_staging.WaitForCapacity(std::move(homes), slice.start_time);
   }
 
   Task<Status> ChargeAndFill(ReadSlice& slice, ReadShare& share, std::size_t slice_size) {
     StagingLimiter::Charge charge;
     if (is_shared_)
       charge = call_.engine().read_staging.AddCharge({share.home, StagingLimiter::Role::kHome},
-                                                     slice_size);
+                                                     slice_size, slice.start_time);
     co_return co_await FillShare(slice, share);
   }
 

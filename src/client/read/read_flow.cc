@@ -29,8 +29,8 @@ class ReadFlow final : public ClientFlow {
     share_.referrals.clear();
     ReadWindowSelector& windows = call().servers().read_windows();
     const TimePoint start_time = call().loop().Now();
-    const Semaphore::Permit permit =
-        co_await link().AcquireFlowPermit(windows.ChooseKind(share_.buffer.size(), start_time));
+    const FlowKind kind = windows.ChooseKind(share_.buffer.size(), start_time);
+    const FlowWindow::Permit permit = co_await link().AcquireFlowPermit(kind, slice_.start_time);
     slice_.call.engine().write_confirmer.SendConfirmations(link().id());
     ReadRequest message{.extents = share_.extents,
                         .prefers_referrals = mode == ReadMode::kReferrals,

@@ -1,6 +1,7 @@
 #include "client/write/staging.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace stripeflow::client {
 namespace {
@@ -50,33 +51,54 @@ std::vector<MutableByteView> StagingArea::Allocate(std::size_t size) {
   return buffers;
 }
 
-StagingLimiter::Charge::Charge(Account& account, std::size_t size) : account_(&account, {size}) {
+StagingLimiter::Account::Account(EventLoop& loop, std::size_t limit)
+    : max_size(limit), queue(loop, std::bind_front(&Account::HasRoom, this)) {}
+
+bool StagingLimiter::Account::HasRoom(TimePoint start_time) const {
+  if (size >= max_size + max_size / 2) return false;
+  std::size_t earlier_size = size;
+  for (auto charge = charges.rbegin(); earlier_size >= max_size; ++charge) {
+    if (charge->first <= start_time) return false;
+    earlier_size -= charge->second;
+  }
+  return true;
+}
+
+StagingLimiter::Charge::Charge(Account& account, std::size_t size, TimePoint start_time)
+    : account_(&account, {size, start_time}) {
+  const std::pair charge(start_time, size);
+  account.charges.insert(std::ranges::upper_bound(account.charges, charge), charge);
   account.size += size;
 }
 
 void StagingLimiter::Charge::Releaser::operator()(Account* account) const {
+  account->charges.erase(std::ranges::lower_bound(account->charges, std::pair(start_time, size)));
   account->size -= size;
-  account->released.NotifyAll();
+  account->queue.WakeFirst();
 }
 
-Task<> StagingLimiter::WaitForCapacity(std::vector<AccountId> accounts) {
-  const auto is_full = [this](AccountId id) { return GetAccount(id).size >= max_size_; };
+Task<> StagingLimiter::WaitForCapacity(std::vector<AccountId> accounts, TimePoint start_time) {
+  std::optional<WaitQueue::Entry> entry;
+  const auto can_proceed = [&](AccountId id) {
+    return GetAccount(id).queue.CanProceed(start_time, entry ? &*entry : nullptr);
+  };
   for (;;) {
-    const auto full_account = std::ranges::find_if(accounts, is_full);
+    const auto full_account = std::ranges::find_if_not(accounts, can_proceed);
     if (full_account == accounts.end()) co_return;
-    Account& account = GetAccount(*full_account);
-    const Semaphore::Permit permit = co_await account.queue.Acquire();
-    while (account.size >= max_size_) co_await account.released.Wait();
+    WaitQueue& queue = GetAccount(*full_account).queue;
+    if (!entry || &entry->queue() != &queue) entry.emplace(queue, start_time);
+    co_await entry->Wait();
   }
 }
 
-StagingLimiter::Charge StagingLimiter::AddCharge(AccountId id, std::size_t slice_size) {
-  return {GetAccount(id),
-          std::max(slice_size, DivideRoundingUp(max_size_, kMaxSliceCountPerServer))};
+StagingLimiter::Charge StagingLimiter::AddCharge(AccountId id, std::size_t slice_size,
+                                                 TimePoint start_time) {
+  const std::size_t min_size = DivideRoundingUp(max_size_, kMaxSliceCountPerServer);
+  return {GetAccount(id), std::max(slice_size, min_size), start_time};
 }
 
 StagingLimiter::Account& StagingLimiter::GetAccount(AccountId id) {
-  return accounts_.try_emplace(id, loop_).first->second;
+  return accounts_.try_emplace(id, loop_, max_size_).first->second;
 }
 
 }  // namespace stripeflow::client

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/async.h"
+#include "client/connections/wait_queue.h"
 #include "protocol/layout.h"
 
 // The engine's private copies of the bytes of calls with BufferAccess::kShared (I22).
@@ -56,6 +57,10 @@ class StagingArea {
 
 // Bounds the staged bytes that wait for each server. A slice is charged in full to every server
 // that it still waits for, and to no other, so a paused server uses up only its own limit (I3).
+//
+// A waiting slice holds nothing, so later ones overtake it at its other servers. Their charges do
+// not count against it, up to half of the limit. Otherwise it would wait until all its servers
+// have room at the same moment.
 class StagingLimiter {
   struct Account;
 
@@ -69,12 +74,13 @@ class StagingLimiter {
   class Charge {
    public:
     Charge() = default;
-    Charge(Account& account, std::size_t size);
+    Charge(Account& account, std::size_t size, TimePoint start_time);
 
    private:
     struct Releaser {
       void operator()(Account* account) const;
       std::size_t size;
+      TimePoint start_time;
     };
     std::unique_ptr<Account, Releaser> account_;
   };
@@ -82,17 +88,21 @@ class StagingLimiter {
   StagingLimiter(EventLoop& loop, std::size_t max_size_per_server)
       : loop_(loop), max_size_(max_size_per_server) {}
 
-  // Returns when all `accounts` are below their limit. Add the charges before the next suspension.
-  Task<> WaitForCapacity(std::vector<AccountId> accounts);
+  // Returns when all `accounts` have room for the slice that began at `start_time`. Add the charges
+  // before the next suspension.
+  Task<> WaitForCapacity(std::vector<AccountId> accounts, TimePoint start_time);
   // Never waits, and may exceed the limit.
-  Charge AddCharge(AccountId id, std::size_t slice_size);
+  Charge AddCharge(AccountId id, std::size_t slice_size, TimePoint start_time);
 
  private:
   struct Account {
-    explicit Account(EventLoop& loop) : queue(loop, 1), released(loop) {}
+    Account(EventLoop& loop, std::size_t limit);
+    bool HasRoom(TimePoint start_time) const;
+
+    const std::size_t max_size;
     std::size_t size = 0;
-    Semaphore queue;  // Only its holder waits for `released`.
-    Condition released;
+    std::vector<std::pair<TimePoint, std::size_t>> charges;  // Start times and sizes, ascending.
+    WaitQueue queue;
   };
 
   Account& GetAccount(AccountId id);

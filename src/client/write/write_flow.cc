@@ -6,7 +6,7 @@ namespace stripeflow::client {
 
 Task<Result<WriteAck>> WriteFlow::Transfer(WriteRequest message, TimePoint start_time) {
   const FlowKind kind = message.is_parity ? FlowKind::kParity : FlowKind::kWrite;
-  const Semaphore::Permit permit = co_await link().AcquireFlowPermit(kind);
+  const FlowWindow::Permit permit = co_await link().AcquireFlowPermit(kind, start_time);
   call().engine().write_confirmer.SendConfirmations(link().id());
   chunk_count_ = message.chunk_count;
   SF_CO_RETURN_IF_ERROR(co_await Open(message, start_time));

@@ -242,7 +242,7 @@ Task<> WriteSlice::ReserveStaging() {
     accounts.emplace_back(group.rows[0].holder, Role::kHolder);
   // Stands for holders that are chosen later.
   if (groups.empty()) accounts.emplace_back(kNoServer, Role::kHolder);
-  co_await call.engine().write_staging.WaitForCapacity(std::move(accounts));
+  co_await call.engine().write_staging.WaitForCapacity(std::move(accounts), start_time);
   for (PendingShare& share : shares) {
     for (PendingFragment& fragment : share.fragments) {
       fragment.staging = staging.Allocate(fragment.member.fragment.GetSize());
@@ -252,7 +252,7 @@ Task<> WriteSlice::ReserveStaging() {
 
 StagingLimiter::Charge WriteSlice::ChargeStaging(ServerId server, StagingLimiter::Role role) const {
   if (access == BufferAccess::kExclusive) return {};
-  return call.engine().write_staging.AddCharge({server, role}, size);
+  return call.engine().write_staging.AddCharge({server, role}, size, start_time);
 }
 
 void WriteSlice::Seal() {

@@ -143,7 +143,7 @@ void FlowScheduler::ReleaseBuffers(Flow& flow, std::uint32_t count) {
   peer.buffer_count -= count;
   used_count_ -= count;
   if (!flow.is_active_) TrimBacklog(flow);
-  if (peer.buffer_count + ring_depth_ <= session_buffer_limit_) RequeueDeferredFlows(peer);
+  RequeueDeferredFlows(peer);
   RequestBuffers(flow);
   ScheduleDispatch();
 }
@@ -258,12 +258,14 @@ void FlowScheduler::DispatchBuffers() {
     FlowPeer& peer = flow.peer();
     const std::uint32_t demand = flow.GetDemand();
     const std::uint32_t count = LimitGrant(peer, demand);
-    if (count == 0 || peer.probe_time || peer.buffer_count + count > session_buffer_limit_) {
+    const bool is_urgent = flow.parameters_.is_urgent;
+    // Small flows would otherwise keep the session at its limit, and starve a deferred larger one.
+    const std::uint32_t needed_count = peer.has_deferred_flows && !is_urgent ? ring_depth_ : count;
+    if (count == 0 || peer.probe_time || peer.buffer_count + needed_count > session_buffer_limit_) {
       peer.has_deferred_flows |= demand != 0;
       Dequeue(flow);
       continue;
     }
-    const bool is_urgent = flow.parameters_.is_urgent;
     is_pool_exhausted_ = used_count_ + count > buffer_count_ - (is_urgent ? 0 : reserved_count_);
     if (is_pool_exhausted_ || (!is_urgent && used_count_ + count > backlog_limit + idle_count_)) {
       break;
