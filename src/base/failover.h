@@ -73,6 +73,8 @@ class Failover {
     ++failover_count_;
     for (Condition* call : *waiting_calls_) call->NotifyAll();
   }
+  void PreferForLaterCalls(std::size_t index) { preferred_index_ = index; }
+  std::size_t preferred_index() const { return preferred_index_; }
 
  private:
   template <typename T>

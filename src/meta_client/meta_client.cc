@@ -54,6 +54,12 @@ MetaClient::MetaClient(EventLoop& loop, Network& network, const Credentials& cre
   loop.FillSecureRandom(std::as_writable_bytes(std::span(&client_id_, 1)));
 }
 
+void MetaClient::SelectService(std::uint64_t seed) {
+  const std::size_t index = seed % channels_.size();
+  failover_.Prefer(index);
+  home_service_.emplace(loop_, failover_, *channels_[index], index);
+}
+
 Task<bool> MetaClient::WaitUntilCopyIsDue(std::size_t index, const CallState& call) {
   const auto is_overtaken = [&](std::size_t other) { return prober_.CheckOvertaken(other, index); };
   const auto is_overdue = [&](std::size_t other) {
@@ -84,6 +90,7 @@ Task<Result<ByteVector>> MetaClient::SendAttempt(std::size_t index, CallState& c
 
 Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector body,
                                                  TimePoint deadline) {
+  if (home_service_) home_service_->NoteCall();
   CallState state{type, std::move(body), loop_.Now()};
   std::vector<Status> handshake_errors(channels_.size());
   Task<Result<ByteVector>> call = failover_.Call<ByteVector>(

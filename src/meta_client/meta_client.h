@@ -10,6 +10,7 @@
 #include "base/failover.h"
 #include "base/task.h"
 #include "meta_client/cluster_clock.h"
+#include "meta_client/home_service.h"
 #include "meta_client/service_prober.h"
 #include "net/channel.h"
 #include "protocol/extended_attribute_messages.h"
@@ -32,8 +33,8 @@ class MetaClient {
   EventLoop& loop() const { return loop_; }
   // Each fetch of the view adds a sample.
   ClusterClock& clock() { return clock_; }
-  // Clients with the same `seed` and addresses call the same service, until it fails.
-  void SelectService(std::uint64_t seed) { failover_.Prefer(seed % channels_.size()); }
+  // Clients with the same `seed` and addresses call the same service whenever it serves.
+  void SelectService(std::uint64_t seed);
 
   // Sends any request of protocol/meta_messages.h. A mutation gets a new `request_id`, under which
   // it is applied at most once.
@@ -99,6 +100,7 @@ class MetaClient {
   ServiceProber prober_{loop_, channels_};
   bool has_speculative_copy_ = false;
   Failover failover_;
+  std::optional<HomeService> home_service_;
   std::uint64_t client_id_ = 0;
   std::uint64_t last_sequence_ = 0;
   Revision request_epoch_ = 0;
