@@ -24,7 +24,19 @@ constexpr Duration kLeaderAttemptTimeout = 7s;
 constexpr Duration kTransactionTimeout = 12s;
 constexpr Duration kMemberPollInterval = 500ms;
 constexpr Duration kMetricsPollInterval = 5s;
+// While writes take longer, the leader's flushes are measured with each poll of that member.
+constexpr Duration kSlowWriteLatency = 150ms;
 constexpr Duration kLeaderTransferTimeout = 3s;
+
+std::optional<Duration> GetMeanFlushLatency(const std::optional<FlushTotals>& previous,
+                                            const std::optional<FlushTotals>& current) {
+  if (!previous || !current || current->count <= previous->count ||
+      current->seconds < previous->seconds) {
+    return std::nullopt;
+  }
+  return std::chrono::duration_cast<Duration>(1s * (current->seconds - previous->seconds) /
+                                              (current->count - previous->count));
+}
 
 class EtcdStore final : public KeyValueDatabase {
  public:
@@ -38,6 +50,7 @@ class EtcdStore final : public KeyValueDatabase {
                   [](const Status& error) { return error.code() == kMetaUnavailableError; }),
         quotas_(addresses_.size()),
         member_ids_(addresses_.size()),
+        flush_totals_(addresses_.size()),
         leader_selector_(addresses_.size()),
         threads_(loop, "etcd-http", addresses_.size()) {}
 
@@ -56,6 +69,8 @@ class EtcdStore final : public KeyValueDatabase {
     StartTracking();
     return CallAnyMember<DatabaseStatus>(std::bind_front(&EtcdStore::GetMemberStatus, this));
   }
+
+  std::optional<Duration> GetFlushLatency() const override { return flush_latency_; }
 
   Task<Status> Compact(Revision revision) override {
     auto call = CallAnyMember<EmptyReply>(
@@ -124,11 +139,20 @@ class EtcdStore final : public KeyValueDatabase {
     co_return result;
   }
 
-  Task<Status> UpdateMetrics(std::size_t index) {
+  Task<Result<EtcdMetrics>> FetchMetrics(std::size_t index) {
     auto fetch =
         RunOnExecutor(loop_, threads_,
                       std::bind_front(FetchEtcdMetrics, addresses_[index], certificate_directory_));
-    const Result<EtcdMetrics> metrics = co_await fetch;
+    Result<EtcdMetrics> metrics = co_await fetch;
+    std::optional<FlushTotals>& totals = flush_totals_[index];
+    const std::optional<FlushTotals> previous =
+        std::exchange(totals, metrics.ok() ? std::optional(metrics->log_flushes) : std::nullopt);
+    if (index == leader_index_) flush_latency_ = GetMeanFlushLatency(previous, totals);
+    co_return metrics;
+  }
+
+  Task<Status> UpdateMetrics(std::size_t index) {
+    const Result<EtcdMetrics> metrics = co_await FetchMetrics(index);
     quotas_[index] = metrics.ok() ? std::optional(metrics->quota) : std::nullopt;
     leader_selector_.AddSample(index,
                                metrics.ok() ? std::optional(metrics->log_flushes) : std::nullopt);
@@ -173,7 +197,11 @@ class EtcdStore final : public KeyValueDatabase {
         std::ignore = co_await post;
       }
       co_await SleepFor(loop_, kMemberPollInterval);
-      if (loop_.Now() < metrics_time) continue;
+      if (loop_.Now() < metrics_time) {
+        if (index == leader_index_ && write_latency_ > kSlowWriteLatency)
+          std::ignore = co_await FetchMetrics(index);
+        continue;
+      }
       metrics_time = loop_.Now() + kMetricsPollInterval;
       // GetMemberStatus reports a failure that matters.
       std::ignore = co_await UpdateMetrics(index);
@@ -190,6 +218,8 @@ class EtcdStore final : public KeyValueDatabase {
   std::vector<std::optional<std::uint64_t>> quotas_;  // Of the members that answer.
   std::uint64_t min_quota_ = 0;
   std::vector<std::uint64_t> member_ids_;
+  std::vector<std::optional<FlushTotals>> flush_totals_;
+  std::optional<Duration> flush_latency_;
   LeaderSelector leader_selector_;
   std::optional<EtcdProgress> announced_progress_;
   std::set<std::string> unreachable_members_;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "protocol/etcd_progress_messages.h"
@@ -101,6 +103,8 @@ class KeyValueDatabase : public KeyValueStore {
  public:
   // As one member sees it.
   virtual Task<Result<DatabaseStatus>> GetStatus() = 0;
+  // The mean time of the latest flushes of the leader's log, if that is known.
+  virtual std::optional<Duration> GetFlushLatency() const { return std::nullopt; }
   // Starts to free the values that were replaced or deleted at or before `revision`.
   virtual Task<Status> Compact(Revision revision) = 0;
   // Starts a new term, if the database has another member to take over.

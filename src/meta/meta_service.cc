@@ -116,7 +116,7 @@ class RunningService final : public MetaService {
         markers_(sampled_control_store_),
         control_store_(loop, markers_, kMaxControlQueueTime),
         control_runner_(loop, control_store_),
-        operations_(loop),
+        operations_(loop, store),
         views_(loop, control_store_, settings,
                options.has_failover && settings.redundancy == Redundancy::kParity),
         events_(control_runner_, guard_),

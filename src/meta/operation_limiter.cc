@@ -8,8 +8,10 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr std::size_t kMinOperationCount = 32;
-// Above it, the limit falls with the square of the latency. See journal/slow-etcd.md.
-constexpr Duration kMaxHealthyLatency = 150ms;
+// Above these, the limit falls with the square of the latency. See journal/slow-etcd.md.
+constexpr Duration kMaxLatencyWithSlowDisk = 150ms;
+constexpr Duration kMaxLatencyWithFastDisk = 1s;
+constexpr Duration kMaxFastFlushLatency = 25ms;
 // Above it, two heartbeats take most of the default lease.
 constexpr Duration kMaxSafeLatency = 1500ms;
 constexpr Duration kMaxLatencySample = 2 * kMaxSafeLatency;
@@ -39,8 +41,10 @@ void OperationLimiter::EndOperation() {
 
 void OperationLimiter::AdaptLimit(Duration latency) {
   latency_ = (latency_ + std::min(latency, kMaxLatencySample)) / 2;
-  const double speed =
-      ToSeconds(kMaxHealthyLatency) / ToSeconds(std::max(latency_, kMaxHealthyLatency));
+  const bool has_fast_disk =
+      database_.GetFlushLatency().value_or(Duration::max()) <= kMaxFastFlushLatency;
+  const Duration max_latency = has_fast_disk ? kMaxLatencyWithFastDisk : kMaxLatencyWithSlowDisk;
+  const double speed = ToSeconds(max_latency) / ToSeconds(std::max(latency_, max_latency));
   auto limit = static_cast<std::size_t>(kMaxOperationCount * speed * speed);
   if (latency_ <= kMaxSafeLatency)
     limit = std::max(limit, std::min(EstimateRequiredCount(), kMaxRequiredCount));

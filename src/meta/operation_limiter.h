@@ -11,16 +11,18 @@ namespace stripeflow::meta {
 //
 // etcd applies all transactions in one sequence, so each renewal of a lease waits for the
 // operations in progress. While it compacts, it applies only for 10 ms between two flushes of its
-// database. The limit therefore falls with etcd's speed, before the renewals are late. It
-// stays high enough that the calls of a checkpoint do not time out, unless the leases are already
-// in danger.
+// database. On a slow disk, the limit therefore falls with etcd's speed, before the renewals are
+// late. It stays high enough that the calls of a checkpoint do not time out, unless the leases are
+// already in danger. A busy or distant etcd with a fast disk has no such stalls, and keeps the full
+// limit for longer.
 class OperationLimiter {
  public:
   // Enough to fill the batches in flight. Further operations would wait in the store's queues, and
   // delay the maintenance.
   static constexpr std::size_t kMaxOperationCount = 4 * BatchingStore::kMaxBatchSize;
 
-  explicit OperationLimiter(EventLoop& loop) : loop_(loop) {}
+  OperationLimiter(EventLoop& loop, const KeyValueDatabase& database)
+      : loop_(loop), database_(database) {}
 
   std::size_t limit() const { return limit_; }
   // Call EndOperation afterwards. Cancel it only together with all other operations.
@@ -40,6 +42,7 @@ class OperationLimiter {
   void StartWaiters();
 
   EventLoop& loop_;
+  const KeyValueDatabase& database_;
   Duration latency_{};  // A moving average.
   std::size_t limit_ = kMaxOperationCount;
   std::size_t running_count_ = 0;

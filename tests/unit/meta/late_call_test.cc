@@ -40,6 +40,19 @@ class LateCallTest : public MetaFixture {
     return calls;
   }
 
+  // Returns how many of 2,000 concurrent creates start at once.
+  std::size_t CountConcurrentOperations(Duration request_delay, Duration flush_latency) {
+    auto calls = PrepareCreates(/*client_count=*/2, /*call_count=*/1000, 0);
+    faults_ = {.request_delay = request_delay, .flush_latency = flush_latency};
+    simulator_.RunFor(10s);
+    for (auto& call : calls) call.Start();
+    simulator_.RunFor(20ms);
+    calls.clear();
+    clients_.clear();
+    simulator_.RunFor(1min);
+    return CountKeys(kEntries) - 1;
+  }
+
   std::vector<std::unique_ptr<ClientProcess>> clients_;
 };
 
@@ -66,6 +79,18 @@ TEST_F(LateCallTest, FewOperationsRunAtOnceWhileEtcdEndangersTheLeases) {
   clients_.clear();
   simulator_.RunFor(1min);
   EXPECT_EQ(CountKeys(kEntries), 32 + 1);
+}
+
+TEST_F(LateCallTest, ALateEtcdWithAFastDiskGetsAllOperations) {
+  EXPECT_EQ(CountConcurrentOperations(/*request_delay=*/900ms, /*flush_latency=*/2ms), 1024);
+}
+
+TEST_F(LateCallTest, AnEtcdWithASlowDiskGetsFewOperations) {
+  EXPECT_LT(CountConcurrentOperations(/*request_delay=*/900ms, /*flush_latency=*/80ms), 128);
+}
+
+TEST_F(LateCallTest, AFastDiskDoesNotKeepTheLimitWhileTheLeasesAreInDanger) {
+  EXPECT_LT(CountConcurrentOperations(/*request_delay=*/4s, /*flush_latency=*/2ms), 256);
 }
 
 TEST_F(LateCallTest, TheCreatesOfACheckpointEndInTimeOnASlowEtcd) {

@@ -41,6 +41,7 @@ class FaultyStore final : public KeyValueDatabase {
       co_return MakeError(kMetaUnavailableError, "injected outage");
     co_return database_.GetStatus();
   }
+  std::optional<Duration> GetFlushLatency() const override { return faults_.flush_latency; }
   Task<Status> Compact(Revision /*revision*/) override { co_return database_.Compact(); }
 
  private:

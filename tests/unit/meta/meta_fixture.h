@@ -19,6 +19,8 @@ namespace stripeflow::meta {
 // What the stores of all services do to transactions.
 struct StoreFaults {
   Duration request_delay = 1ms;
+  // What the stores report about etcd's disk.
+  std::optional<Duration> flush_latency;
   bool is_unavailable = false;
   // Transactions still succeed, but their log position stays unknown.
   bool is_status_unavailable = false;
