@@ -11,6 +11,12 @@ namespace {
 constexpr std::uint64_t kKeyOverheadBytes = 256;
 // A compaction visits every key, so the growth that starts one is a fraction of the database.
 constexpr std::uint64_t kMinGrowthBytes = 8 * kMiB;
+// It also stops etcd for a flush after every 1,000 keys. It therefore waits for the end of a burst,
+// which is a higher growth between two polls, until the database has grown by this part of the
+// quota.
+constexpr std::uint64_t kMinBurstBytesPerPoll = 256 * kKiB;
+constexpr std::uint64_t kBurstQuotaDivisor = 16;
+constexpr Duration kMaxBurstPause = 2s;
 constexpr Duration kCompactionInterval = 5s;
 constexpr std::uint64_t kReserveShareCount = 16;
 // With its part of the keys of a file that has no other lock.
@@ -89,15 +95,19 @@ std::uint64_t MeasureEventGrowth(const Transaction& transaction) {
 Task<Status> SpaceLimiter::Poll() {
   const std::uint64_t earlier_bytes = current_bytes_;
   SF_CO_ASSIGN_OR_RETURN(const DatabaseStatus status, co_await database_.GetStatus());
+  if (status.space.used_bytes > measured_.used_bytes + kMinBurstBytesPerPoll)
+    burst_end_time_ = clock_.Now() + kMaxBurstPause;
   measured_ = status.space;
   previous_bytes_ = earlier_bytes;
   current_bytes_ -= earlier_bytes;
   min_used_bytes_ = std::min(min_used_bytes_, measured_.used_bytes);
   if (!UsesReserve(GetSpace())) users_ = {};
   // Old revisions count for no user, so they must not fill the reserve.
-  const std::uint64_t max_growth = UsesReserve(measured_)
-                                       ? GetReserveSize(measured_) / 8
-                                       : std::max(kMinGrowthBytes, min_used_bytes_ / 4);
+  const std::uint64_t burst_growth =
+      clock_.Now() < burst_end_time_ ? measured_.quota_bytes / kBurstQuotaDivisor : 0;
+  const std::uint64_t max_growth =
+      UsesReserve(measured_) ? GetReserveSize(measured_) / 8
+                             : std::max({kMinGrowthBytes, min_used_bytes_ / 4, burst_growth});
   const bool has_grown = measured_.used_bytes - min_used_bytes_ > max_growth;
   if (!(has_refused_ || has_grown) || clock_.Now() < next_compaction_time_) co_return Status();
   min_used_bytes_ = measured_.used_bytes;

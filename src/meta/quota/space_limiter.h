@@ -68,6 +68,7 @@ class SpaceLimiter {
   UserSpaceTable users_;                       // Since the reserve came into use.
   bool has_refused_ = false;
   TimePoint next_compaction_time_;
+  TimePoint burst_end_time_ = TimePoint::min();
 };
 
 }  // namespace stripeflow::meta

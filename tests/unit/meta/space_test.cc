@@ -169,6 +169,24 @@ TEST_F(MetadataSpaceTest, RecordLocksAtTheirLimitDoNotBlockAnAppend) {
           .ok());
 }
 
+TEST_F(MetadataSpaceTest, ACompactionWaitsForTheEndOfABurst) {
+  database_.set_quota_bytes(1024 * kMiB);
+  std::uint64_t max_used_size = 0;
+  const auto rewrite_key = [&](int count) {
+    for (; count > 0; --count) {
+      ASSERT_TRUE(database_.Apply({.puts = {{"/filler", std::string(kMiB, 'f')}}}).ok());
+      simulator_.RunFor(250ms);
+      max_used_size = std::max(max_used_size, GetUsedSize());
+    }
+  };
+  rewrite_key(40);
+  EXPECT_GT(GetUsedSize(), 40 * kMiB);
+  simulator_.RunFor(3s);
+  EXPECT_LT(GetUsedSize(), 2 * kMiB);
+  rewrite_key(200);
+  EXPECT_LT(max_used_size, 70 * kMiB);
+}
+
 class UserShareTest : public MetadataSpaceTest {
  protected:
   UserShareTest() { database_.set_quota_bytes(4 * kQuota); }
