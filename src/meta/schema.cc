@@ -1,6 +1,7 @@
 #include "meta/schema.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 namespace stripeflow::meta {
@@ -17,16 +18,35 @@ std::string_view SkipIds(std::string_view key, std::string_view prefix, std::siz
   return key.substr(std::min(key.size(), prefix.size() + id_count * (kIdDigitCount + 1)));
 }
 
+void AppendId(std::uint64_t id, std::string& key) {
+  std::array<char, kIdDigitCount> digits{};
+  for (std::size_t index = kIdDigitCount; index-- > 0; id >>= 4U)
+    digits[index] = "0123456789abcdef"[id & 15U];
+  key.append(digits.data(), digits.size());
+}
+
+// It has the capacity for `suffix_size` further bytes.
+std::string StartKey(std::string_view prefix, std::uint64_t id, std::size_t suffix_size) {
+  std::string key;
+  key.reserve(prefix.size() + kIdDigitCount + suffix_size);
+  AppendId(id, key.append(prefix));
+  return key;
+}
+
 }  // namespace
 
-std::string Table::GetKey(std::uint64_t id) const { return fmt::format("{}{:016x}", prefix, id); }
+std::string Table::GetKey(std::uint64_t id) const { return StartKey(prefix, id, 0); }
 
 std::string Table::GetKey(std::uint64_t first_id, std::uint64_t second_id) const {
-  return fmt::format("{}{:016x}/{:016x}", prefix, first_id, second_id);
+  std::string key = StartKey(prefix, first_id, 1 + kIdDigitCount);
+  AppendId(second_id, key += '/');
+  return key;
 }
 
 std::string Table::GetKey(std::uint64_t id, std::string_view name) const {
-  return fmt::format("{}{:016x}/{}", prefix, id, name);
+  std::string key = StartKey(prefix, id, 1 + name.size());
+  (key += '/').append(name);
+  return key;
 }
 
 KeyRange Table::GetRange(std::uint64_t first_id, std::uint32_t limit) const {

@@ -55,6 +55,12 @@ Task<Result<Stored<T>>> ReadValue(KeyValueStore& store, std::string key) {
   co_return DecodeStored<T>(result);
 }
 
+template <typename T>
+Task<Result<Stored<T>>> ReadValue(SnapshotStore& store, std::string key) {
+  if (const RangeResult* found = store.FindInSnapshot(key)) co_return DecodeStored<T>(*found);
+  co_return co_await ReadValue<T>(static_cast<KeyValueStore&>(store), std::move(key));
+}
+
 // One attempt at an optimistic transaction. It buffers writes, which are committed only if the
 // watched keys are unchanged. Reads do not see the buffered writes.
 class Operation {
@@ -119,24 +125,10 @@ class OperationRunner {
   template <typename Reply>
   Task<Result<Reply>> RunOnce(RequestId id, Body<Reply> body, SpaceLimiter* space = nullptr,
                               std::uint32_t uid = 0) {
-    return RepeatUnlessDone<Reply>(std::move(body), id, space, uid, loop_.Now());
+    return Repeat<Reply>(std::move(body), id, space, uid);
   }
 
  private:
-  // In a longer queue, many requests are copies whose originals another service has applied. Their
-  // commits would fail, and make all others of their batches run alone.
-  static constexpr Duration kMaxUncheckedQueueTime = 250ms;
-
-  template <typename Reply>
-  Task<Result<Reply>> RepeatUnlessDone(Body<Reply> body, RequestId id, SpaceLimiter* space,
-                                       std::uint32_t uid, TimePoint arrival_time) {
-    if (loop_.Now() - arrival_time > kMaxUncheckedQueueTime) {
-      Result<Reply> outcome = co_await ReadOutcome<Reply>(id);
-      if (!IsConflict(outcome.status())) co_return outcome;
-    }
-    co_return co_await Repeat<Reply>(std::move(body), id, space, uid);
-  }
-
   static std::string GetOutcomeKey(RequestId id) {
     return kRequests.GetKey(id.client_id, id.sequence);
   }

@@ -5,7 +5,9 @@
 namespace stripeflow::meta {
 namespace {
 
-constexpr std::size_t kMaxValueCount = 4096;
+// Enough for the lookups that 4,000 ranks make between a lookup and its mutation.
+constexpr std::size_t kMaxByteCount = 8 * kMiB;
+constexpr std::size_t kValueOverheadBytes = 192;
 
 bool IsRemembered(const std::string& key) {
   return key.starts_with(kFiles.prefix) || key.starts_with(kEntries.prefix) ||
@@ -21,7 +23,7 @@ Task<Result<TransactionResult>> RecordingStore::Execute(Transaction transaction)
   for (const Put& put : transaction.puts) {
     if (IsRemembered(put.key)) puts.push_back(put);
   }
-  for (const KeyRange& deletion : transaction.deletions) values_.erase(deletion.key);
+  for (const KeyRange& deletion : transaction.deletions) Forget(deletion.key);
   Result<TransactionResult> result = co_await store_.Execute(std::move(transaction));
   if (!result.ok() || !result->is_applied) co_return result;
   for (std::size_t index = 0; index < reads.size(); ++index) {
@@ -34,20 +36,41 @@ Task<Result<TransactionResult>> RecordingStore::Execute(Transaction transaction)
 }
 
 bool RecordingStore::Speculate(Operation& operation, const std::vector<std::string>& keys) {
-  const auto is_known = [this](const std::string& key) { return values_.contains(key); };
+  const auto is_known = [this](const std::string& key) { return Find(key) != nullptr; };
   if (operation.is_retry() || !std::ranges::all_of(keys, is_known)) return false;
   for (const std::string& key : keys) {
-    const RangeResult& value = values_[key];
+    const RangeResult& value = *Find(key);
     operation.Watch(key, value.entries.empty() ? 0 : value.entries[0].revision);
     operation.store().Assume(key, value);
   }
-  values_.erase(keys[0]);
+  Forget(keys[0]);
   return true;
 }
 
-void RecordingStore::Remember(const std::string& key, RangeResult value) {
-  if (values_.size() == kMaxValueCount) values_.clear();
-  values_[key] = std::move(value);
+const RangeResult* RecordingStore::Find(const std::string& key) const {
+  for (const ValueMap* values : {&values_, &older_values_}) {
+    const auto found = values->find(key);
+    if (found != values->end()) return &found->second;
+  }
+  return nullptr;
+}
+
+void RecordingStore::Remember(const std::string& key, const RangeResult& value) {
+  if (byte_count_ >= kMaxByteCount) {
+    older_values_.clear();
+    older_values_.swap(values_);
+    byte_count_ = 0;
+  }
+  const auto [remembered, is_new] = values_.try_emplace(key);
+  if (!is_new && remembered->second.entries == value.entries) return;
+  remembered->second = value;
+  byte_count_ += kValueOverheadBytes + 2 * key.size();
+  for (const KeyValue& entry : value.entries) byte_count_ += entry.value.size();
+}
+
+void RecordingStore::Forget(const std::string& key) {
+  values_.erase(key);
+  older_values_.erase(key);
 }
 
 }  // namespace stripeflow::meta

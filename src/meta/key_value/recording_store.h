@@ -22,10 +22,17 @@ class RecordingStore final : public KeyValueStore {
   bool Speculate(Operation& operation, const std::vector<std::string>& keys);
 
  private:
-  void Remember(const std::string& key, RangeResult value);
+  using ValueMap = std::unordered_map<std::string, RangeResult>;
+
+  const RangeResult* Find(const std::string& key) const;
+  void Remember(const std::string& key, const RangeResult& value);
+  void Forget(const std::string& key);
 
   KeyValueStore& store_;
-  std::unordered_map<std::string, RangeResult> values_;
+  // When `values_` is full, it replaces `older_values_`.
+  ValueMap values_;
+  ValueMap older_values_;
+  std::size_t byte_count_ = 0;  // Of all that was added to `values_`.
 };
 
 }  // namespace stripeflow::meta

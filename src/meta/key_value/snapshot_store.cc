@@ -19,23 +19,27 @@ Task<Result<TransactionResult>> ReturnRange(Revision revision, RangeResult range
 Task<Status> SnapshotStore::Prefetch(std::vector<KeyRange> keys) {
   EndSnapshot();
   if (keys.empty()) co_return Status();
-  const Transaction read{.reads = std::move(keys)};
-  SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(read));
+  Transaction read{.reads = keys};
+  SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(std::move(read)));
   revision_ = result.revision;
-  for (std::size_t index = 0; index < read.reads.size(); ++index) {
-    snapshot_[read.reads[index].key] = std::move(result.ranges[index]);
-  }
+  for (std::size_t index = 0; index < keys.size(); ++index)
+    snapshot_.emplace(std::move(keys[index].key), std::move(result.ranges[index]));
   co_return Status();
 }
 
 Task<Result<TransactionResult>> SnapshotStore::Execute(Transaction transaction) {
   if (IsReadOfOneKey(transaction)) {
-    const auto found = snapshot_.find(transaction.reads[0].key);
-    if (found != snapshot_.end()) return ReturnRange(revision_, found->second);
+    if (const RangeResult* found = FindInSnapshot(transaction.reads[0].key))
+      return ReturnRange(revision_, *found);
   }
   EndSnapshot();
   if (IsReadOfOneKey(transaction)) return ReadKey(std::move(transaction));
   return store_.Execute(std::move(transaction));
+}
+
+const RangeResult* SnapshotStore::FindInSnapshot(const std::string& key) const {
+  const auto found = snapshot_.find(key);
+  return found != snapshot_.end() ? &found->second : nullptr;
 }
 
 const KeyValue* SnapshotStore::FindReadEntry(const std::string& key) const {

@@ -19,6 +19,8 @@ class SnapshotStore final : public KeyValueStore {
   // Adds `value` to the snapshot without reading it. The caller must verify it.
   void Assume(const std::string& key, const RangeResult& value) { snapshot_[key] = value; }
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+  // Returns what a read of `key` would get from the snapshot, or null.
+  const RangeResult* FindInSnapshot(const std::string& key) const;
   // Returns what an earlier read of `key` alone has found, or null.
   const KeyValue* FindReadEntry(const std::string& key) const;
 

@@ -8,8 +8,9 @@ Task<Status> RequestExpiry::ExpireNextSlice() {
     expired_revision_ = samples_.front().revision;
   }
   constexpr std::uint64_t kSliceIdCount = UINT64_MAX / kSliceCount + 1;
-  KeyRange slice =
-      kRequests.GetRange(next_slice_index_ * kSliceIdCount, kMaxTransactionOperationCount / 2);
+  // Most pages only show that a client has no expired outcome.
+  constexpr std::uint32_t kFirstPageKeyCount = 256;
+  KeyRange slice = kRequests.GetRange(next_slice_index_ * kSliceIdCount, kFirstPageKeyCount);
   next_slice_index_ = (next_slice_index_ + 1) % kSliceCount;
   if (next_slice_index_ != 0) slice.end = kRequests.GetKey(next_slice_index_ * kSliceIdCount);
   while (true) {
@@ -28,6 +29,7 @@ Task<Status> RequestExpiry::ExpireNextSlice() {
         deletion.puts = {{kRequestEpochKey, EncodeValue(Marker())}};
     }
     if (deletion.has_writes()) SF_CO_RETURN_IF_ERROR(co_await store_.Execute(deletion));
+    slice.limit = deletion.has_writes() ? kMaxTransactionOperationCount / 2 : kFirstPageKeyCount;
     // A client's outcomes are in the order of their age, so a page without an expired one ends its
     // part of this step.
     if (page.has_more && !deletion.has_writes()) {
