@@ -12,6 +12,7 @@
 #include "meta/call_limiter.h"
 #include "meta/cluster_settings.h"
 #include "meta/events/event_compactor.h"
+#include "meta/events/event_sorter.h"
 #include "meta/key_value/batching_store.h"
 #include "meta/key_value/leased_store.h"
 #include "meta/locks/session_manager.h"
@@ -109,7 +110,8 @@ class RunningService final : public MetaService {
         leased_store_(loop, sampler_),
         batching_store_(loop, leased_store_),
         sampled_store_(batching_store_, sampler_),
-        store_(sampled_store_),
+        event_sorter_(loop, sampled_store_, [this] { return 4 * operations_.limit(); }),
+        store_(event_sorter_),
         space_(loop, database_),
         runner_(loop, store_),
         sampled_control_store_(leased_store_, sampler_),
@@ -344,7 +346,8 @@ class RunningService final : public MetaService {
         RepeatIfConfirmed(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
     tasks_.Spawn(RepeatIfConfirmed(WitnessUpdater::kPollInterval,
                                    [this] { return witnesses_.UpdateIfOutdated(); }));
-    tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return SortEvents(); }));
+    tasks_.Spawn(
+        RepeatIfConfirmed(kEventLogInterval, [this] { return event_sorter_.SortEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(views_.settings().GetLeaseDuration(),
                                    [this] { return event_compactor_.Compact(); }));
@@ -555,11 +558,6 @@ class RunningService final : public MetaService {
     co_return copy;
   }
 
-  // Only one service's transaction succeeds, so it must keep up with the operations of several.
-  Task<Status> SortEvents() {
-    return EventLog::SortNewEvents(store_, [this] { return 4 * operations_.limit(); });
-  }
-
   Task<Status> TrimEvents() {
     auto trim = runner_.Run<EmptyReply>(std::bind_front(&EventLog::Trim, &events_));
     SF_CO_RETURN_IF_ERROR(co_await trim);
@@ -597,6 +595,7 @@ class RunningService final : public MetaService {
   LeasedStore leased_store_;
   BatchingStore batching_store_;
   SampledStore sampled_store_;
+  EventSorter event_sorter_;
   RecordingStore store_;
   SpaceLimiter space_;
   OperationRunner runner_;

@@ -219,33 +219,6 @@ FileEventPage EventLog::BuildPage(const Window& window, ServerId server, Revisio
   return page;
 }
 
-Task<Status> EventLog::SortNewEvents(KeyValueStore& store, Function<std::size_t()> get_max_count) {
-  for (std::uint32_t limit = kSortEventCount;;) {
-    if (get_max_count) limit = std::min<std::size_t>(limit, get_max_count());
-    const KeyRange range = kNewEvents.GetRange(0, limit);
-    SF_CO_ASSIGN_OR_RETURN(RangeResult page, co_await ReadRange(store, range));
-    if (page.entries.empty()) co_return Status();
-    Operation operation(store, /*is_retry=*/false);
-    std::size_t byte_count = 0;
-    for (KeyValue& entry : page.entries) {
-      if (byte_count >= kMaxSortByteCount) {
-        page.has_more = true;
-        break;
-      }
-      byte_count += entry.value.size();
-      operation.Watch(entry.key, entry.revision);
-      operation.Delete(entry.key);
-      operation.transaction().puts.push_back(
-          {kEvents.GetKey(entry.revision, kNewEvents.ParseId(entry.key)), std::move(entry.value)});
-    }
-    limit = std::min<std::size_t>(kSortEventCount, 2 * operation.transaction().puts.size());
-    const Result<Revision> commit = co_await operation.Commit();
-    // After a conflict, another service is doing the same work.
-    if (IsConflict(commit.status())) co_return Status();
-    if (!commit.ok() || !page.has_more) co_return commit.status();
-  }
-}
-
 Task<Result<EmptyReply>> EventLog::Trim(Operation& operation) {
   const KeyRange first_range = kEvents.GetRange(0, 1);
   SF_CO_ASSIGN_OR_RETURN(const auto first, co_await ReadRange(operation.store(), first_range));

@@ -10,7 +10,7 @@ namespace stripeflow::meta {
 // The revision-ordered log of deletions and truncates.
 //
 // A transaction does not know its own revision, and a shared counter would make all deletions
-// conflict. So an event is first written to kNewEvents, and later moved to its revision in kEvents.
+// conflict. So an event is first written to kNewEvents, and an EventSorter moves it to kEvents.
 // Readers merge both tables, and share a cache of the log's tail.
 class EventLog {
  public:
@@ -40,10 +40,6 @@ class EventLog {
   std::optional<TimePoint> FindLatestEvent(Revision after_revision, TimePoint min_time,
                                            const Function<bool(const EventRecord&)>& matches) const;
 
-  // Moves the new events to their revisions, with transactions of `store`. Each has at most
-  // `get_max_count()` events.
-  static Task<Status> SortNewEvents(KeyValueStore& store,
-                                    Function<std::size_t()> get_max_count = {});
   // Deletes the sorted events that every server has applied.
   Task<Result<EmptyReply>> Trim(Operation& operation);
 

@@ -1,4 +1,5 @@
 #include "meta/events/event_log.h"
+#include "meta/events/event_sorter.h"
 #include "unit/meta/counting_store.h"
 #include "unit/meta/meta_fixture.h"
 
@@ -160,11 +161,34 @@ TEST_F(EventBurstTest, FullPagesOfTheTailNeedNoRead) {
   EXPECT_EQ(store.returned_count, 1);
 }
 
+TEST_F(EventBurstTest, AServiceSortsItsOwnBurstAtOnceAndWithoutARead) {
+  constexpr FileId kFileCount = 5000;
+  CountingStore store(store_);
+  EventSorter sorter(process_.loop(), store, [] { return SIZE_MAX; });
+  const auto count_keys = [&](const Table& table) {
+    return database_.Apply({.reads = {table.GetRange()}})->ranges[0].total_count;
+  };
+  for (FileId file = 0; file < kFileCount; ++file) {
+    const EventRecord event{file, std::vector<ServerId>(64)};
+    const Transaction write{.puts = {{kNewEvents.GetKey(file, 0), EncodeValue(event)}}};
+    ASSERT_TRUE(simulator_.RunTask(sorter.Execute(write)).ok());
+    ASSERT_LT(count_keys(kNewEvents), 256);
+  }
+  simulator_.RunFor(1s);
+  ASSERT_TRUE(simulator_.RunTask(sorter.SortEvents()).ok());
+  EXPECT_EQ(count_keys(kEvents), kFileCount);
+  EXPECT_EQ(store.returned_count, 0);
+}
+
 TEST_F(EventBurstTest, TruncatesOfWideFilesAreSortedInRequestsThatEtcdAccepts) {
   constexpr FileId kFileCount = 600;
   for (FileId file = 0; file < kFileCount; ++file) AddTruncate(file, 1000);
-  const Status status = simulator_.RunTask(EventLog::SortNewEvents(store_));
-  EXPECT_TRUE(status.ok()) << status.message();
+  EventSorter sorter(process_.loop(), store_, [] { return SIZE_MAX; });
+  // The first call leaves the events to the service that has written them.
+  for (int count = 0; count < 2; ++count) {
+    const Status status = simulator_.RunTask(sorter.SortEvents());
+    EXPECT_TRUE(status.ok()) << status.message();
+  }
   EXPECT_EQ(database_.Apply({.reads = {kEvents.GetRange()}})->ranges[0].total_count, kFileCount);
 }
 
