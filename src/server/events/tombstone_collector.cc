@@ -14,6 +14,10 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kCheckInterval = 2s;
+// A collection lists the files that the rest of a burst of deletions is about to delete, and gives
+// each an entry. So it waits, for a bounded time, while a check finds this many further deletions.
+constexpr std::size_t kMinBurstDeletionCount = 1024;
+constexpr Duration kMaxBurstDelay = 1min;
 constexpr std::size_t kPageFileCount = 512;
 constexpr std::size_t kConcurrentFileCount = 256;
 
@@ -34,11 +38,16 @@ TombstoneCollector::TombstoneCollector(MetaClient& meta, Store& store, ServerId 
 
 void TombstoneCollector::NoteDeletion(FileId file) {
   if (file >= GetWatermark()) ++tombstone_count_;
+  ++recent_deletion_count_;
 }
 
 Task<> TombstoneCollector::Run() {
   while (true) {
-    co_await SleepFor(meta_.loop(), AddJitter(meta_.loop(), kCheckInterval));
+    const TimePoint deadline = meta_.loop().Now() + kMaxBurstDelay;
+    do {
+      co_await SleepFor(meta_.loop(), AddJitter(meta_.loop(), kCheckInterval));
+    } while (std::exchange(recent_deletion_count_, 0) >= kMinBurstDeletionCount &&
+             meta_.loop().Now() < deadline);
     Task<Status> collection =
         retained_id_limit_ != 0 ? CollectIfReleased() : CollectTombstonesAboveThreshold();
     const Status status = co_await collection;

@@ -53,6 +53,7 @@ class TombstoneCollector {
   const std::size_t max_tombstone_count_;
   // At least the number of tombstones above the watermark, unless that exceeds the maximum.
   std::size_t tombstone_count_;
+  std::size_t recent_deletion_count_ = 0;  // Since the last check.
   FileId retained_id_limit_;
   // In order, so that no watermark is logged before the entries of the live files below it.
   std::deque<Record> unlogged_records_;
