@@ -16,6 +16,7 @@ class Directory {
   Directory(std::shared_ptr<ClientState> state, FileId id) : state_(std::move(state)), id_(id) {}
 
   const std::shared_ptr<ClientState>& state() const { return state_; }
+  FileId id() const { return id_; }
 
   Result<FileInfo> LookUp(std::string_view path, bool follows_symlink) const;
   Result<File> Open(std::string_view path, const OpenOptions& options) const;

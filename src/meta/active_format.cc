@@ -3,7 +3,6 @@
 namespace stripeflow::meta {
 namespace {
 
-constexpr const char* kActiveFormatKey = "/stripeflow/active_format_version";  // ActiveFormat.
 // Of a cluster without that key, which a release before 0.5.0 has created.
 constexpr std::uint32_t kFirstActiveVersion = 8;
 
@@ -29,6 +28,14 @@ Task<Status> CheckFormatIsSupported(Operation& operation, FormatVersions support
                       active.version > supported.max
                           ? "install the cluster's release"
                           : "first run \"stripeflow upgrade-format\" with the release before");
+}
+
+Task<Status> CheckFormatIsActive(Operation& operation, std::uint32_t version) {
+  SF_CO_ASSIGN_OR_RETURN(const ActiveFormat active, co_await ReadActiveFormat(operation));
+  if (version <= active.version) co_return Status();
+  co_return MakeError(EPROTONOSUPPORT,
+                      "the call needs format version {}, but active_format_version={}", version,
+                      active.version);
 }
 
 Task<Result<ActiveFormat>> GetActiveFormat(Operation& operation,

@@ -205,6 +205,8 @@ class RunningService final : public MetaService {
                                   });
     RouteOperation<LinkRequest>("link", std::bind_front(&DirectoryTree::Link, &tree_));
     RouteOperation<RemoveRequest>("remove", std::bind_front(&DirectoryTree::Remove, &tree_));
+    RouteOperation<RemoveFilesRequest>("remove_files",
+                                       std::bind_front(&DirectoryTree::RemoveFiles, &tree_));
     RouteOperation<RenameRequest>("rename", std::bind_front(&DirectoryTree::Rename, &tree_));
     RouteOperation<ReleaseOrphanRequest>("release_orphan",
                                          std::bind_front(&DirectoryTree::ReleaseOrphan, &tree_));

@@ -66,4 +66,16 @@ std::uint64_t Table::ParseId(std::string_view key, std::size_t id_index) const {
 
 std::string_view Table::ParseName(std::string_view key) const { return SkipIds(key, prefix, 1); }
 
+void EventRecord::EncodeTo(Encoder& encoder) const {
+  encoder.Write(file);
+  encoder.Write(servers);
+  encoder.Write(truncate);
+  if (!further_deletions.empty()) encoder.Write(further_deletions);
+}
+
+bool EventRecord::DecodeFrom(Decoder& decoder) {
+  return decoder.Read(file) && decoder.Read(servers) && decoder.Read(truncate) &&
+         (decoder.remaining_size() == 0 || decoder.Read(further_deletions));
+}
+
 }  // namespace stripeflow::meta

@@ -139,11 +139,21 @@ struct RequestRecord {
   SF_FIELDS(error_code, content)
 };
 
+struct FileDeletion {
+  FileId file = 0;
+  std::vector<ServerId> servers;
+  SF_FIELDS(file, servers)
+};
+
 struct EventRecord {
   FileId file = 0;
   std::vector<ServerId> servers;
   std::optional<Truncate> truncate;  // Without its revision. Unset for a deletion.
-  SF_FIELDS(file, servers, truncate)
+  // Only with a deletion, and from format version 9 on. An empty list is not encoded.
+  std::vector<FileDeletion> further_deletions;
+
+  void EncodeTo(Encoder& encoder) const;
+  bool DecodeFrom(Decoder& decoder);
 };
 
 struct ServerRecord {

@@ -1,4 +1,6 @@
 #include "api/directory.h"
+#include "meta_client/name_removal.h"
+#include "protocol/meta_removal_messages.h"
 #include "tools/file_system.h"
 
 namespace stripeflow {
@@ -61,8 +63,12 @@ class ClusterFile final : public FileAccess {
 
 class ClusterFileSystem final : public FileSystem {
  public:
-  ClusterFileSystem(Directory directory, std::string path)
-      : directory_(std::move(directory)), path_(std::move(path)) {}
+  // `known_revision` is for RemoveNames, and shared by all directories of a client.
+  ClusterFileSystem(Directory directory, std::string path,
+                    std::shared_ptr<std::atomic<Revision>> known_revision)
+      : directory_(std::move(directory)),
+        path_(std::move(path)),
+        known_revision_(std::move(known_revision)) {}
 
   std::string FormatPath(const std::string& path) const override {
     return std::string(kClusterPrefix) + JoinDisplayPath(path_, path);
@@ -74,7 +80,7 @@ class ClusterFileSystem final : public FileSystem {
                                      std::optional<std::uint64_t> id) override {
     if (id) return MakeChild(path, *id);
     if (path == "/") return MakeChild(path, kRootDirectoryId);
-    if (path == ".") return std::make_shared<ClusterFileSystem>(directory_, path_);
+    if (path == ".") return std::make_shared<ClusterFileSystem>(directory_, path_, known_revision_);
     SF_ASSIGN_OR_RETURN(
         const FileInfo file,
         AddPath(directory_.LookUp(path, /*follows_symlink=*/false), FormatPath(path)));
@@ -114,6 +120,21 @@ class ClusterFileSystem final : public FileSystem {
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {
     return AddPath(directory_.List(path), FormatPath(path));
   }
+  std::size_t GetRemovalBatchSize() const override { return RemoveFilesRequest::kMaxNameCount; }
+  // Enough to keep etcd busy if a call takes 100 ms.
+  std::size_t GetRemovalConcurrency() const override { return 2048; }
+  Status RemoveNames(std::span<const std::string> names, bool are_directories) override {
+    internal::ClientState& client = *directory_.state();
+    auto removal = client.Run<Result<std::vector<Status>>>([&](internal::IoThread& thread) {
+      return stripeflow::RemoveNames(thread.meta(), directory_.id(), names, are_directories,
+                                     *known_revision_, client.GetDeadline());
+    });
+    SF_ASSIGN_OR_RETURN(const auto outcomes, AddPath(std::move(removal), FormatPath(".")));
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (!outcomes[index].ok()) return AddPath(outcomes[index], FormatPath(names[index]));
+    }
+    return {};
+  }
   Status RemoveDirectory(const std::string& path) override {
     return AddPath(directory_.Remove(path, /*is_directory=*/true), FormatPath(path));
   }
@@ -139,18 +160,20 @@ class ClusterFileSystem final : public FileSystem {
  private:
   DirectoryPtr MakeChild(const std::string& path, FileId id) const {
     return std::make_shared<ClusterFileSystem>(Directory(directory_.state(), id),
-                                               JoinDisplayPath(path_, path));
+                                               JoinDisplayPath(path_, path), known_revision_);
   }
 
   const Directory directory_;
   const std::string path_;
+  const std::shared_ptr<std::atomic<Revision>> known_revision_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<FileSystem>> ConnectClusterFileSystem(const ClientOptions& options) {
   SF_ASSIGN_OR_RETURN(Directory root, Directory::Connect(options));
-  return std::make_unique<ClusterFileSystem>(std::move(root), "/");
+  return std::make_unique<ClusterFileSystem>(std::move(root), "/",
+                                             std::make_shared<std::atomic<Revision>>());
 }
 
 }  // namespace stripeflow

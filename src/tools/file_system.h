@@ -107,6 +107,8 @@ class FileSystem {
   }
   // How many names RemoveNames should get at once.
   virtual std::size_t GetRemovalBatchSize() const { return 1; }
+  // About how many names the concurrent calls of RemoveNames should have together.
+  virtual std::size_t GetRemovalConcurrency() const { return 512; }
   // Unlink or RemoveDirectory for each of `names`, without an error for an absent one.
   virtual Status RemoveNames(std::span<const std::string> names, bool are_directories);
   virtual Status RemoveDirectory(const std::string& path) = 0;

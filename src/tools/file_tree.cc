@@ -103,9 +103,8 @@ Status RemoveTree(const Location& entry,
     // Whatever remains fails the removal of its directory.
     return HasVanished(removal) ? Status() : removal;
   };
-  // About twice kMetadataConcurrency removals are in progress.
   const std::size_t thread_count = std::min(
-      kMetadataConcurrency, 2 * kMetadataConcurrency * batches.size() / (tree.size() + 1) + 1);
+      kMetadataConcurrency, root->GetRemovalConcurrency() * batches.size() / (tree.size() + 1) + 1);
   SF_RETURN_IF_ERROR(RunInStages(batches.size(), thread_count, get_depth, remove_batch));
   return entry.directory->RemoveDirectory(entry.path);
 }

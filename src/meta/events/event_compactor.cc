@@ -13,22 +13,15 @@ constexpr std::uint32_t kPageEventCount = 1024;
 class EventFilter {
  public:
   void AddEvent(std::string key, const EventRecord& event) {
-    std::vector<KeptTruncate>& kept = truncates_[event.file];
-    const auto is_replaced = [&](const KeptTruncate& earlier) {
-      return !event.truncate || earlier.hides_nothing ||
-             (!event.truncate->hides_nothing && earlier.size >= event.truncate->size);
-    };
-    while (!kept.empty() && is_replaced(kept.back())) {
-      dropped_.push_back({std::move(kept.back().key)});
-      kept.pop_back();
-      --kept_count_;
-    }
+    DropReplacedTruncates(event.file, event.truncate);
+    for (const FileDeletion& deletion : event.further_deletions)
+      DropReplacedTruncates(deletion.file, std::nullopt);
     if (event.truncate) {
-      kept.push_back({std::move(key), event.truncate->size, event.truncate->hides_nothing});
+      truncates_[event.file].push_back(
+          {std::move(key), event.truncate->size, event.truncate->hides_nothing});
       ++kept_count_;
     } else {
       dropped_.push_back({std::move(key)});
-      truncates_.erase(event.file);
     }
   }
 
@@ -42,6 +35,21 @@ class EventFilter {
     std::uint64_t size = 0;
     bool hides_nothing = false;
   };
+
+  // `truncate` is unset for a deletion.
+  void DropReplacedTruncates(FileId file, const std::optional<Truncate>& truncate) {
+    std::vector<KeptTruncate>& kept = truncates_[file];
+    const auto is_replaced = [&](const KeptTruncate& earlier) {
+      return !truncate || earlier.hides_nothing ||
+             (!truncate->hides_nothing && earlier.size >= truncate->size);
+    };
+    while (!kept.empty() && is_replaced(kept.back())) {
+      dropped_.push_back({std::move(kept.back().key)});
+      kept.pop_back();
+      --kept_count_;
+    }
+    if (kept.empty()) truncates_.erase(file);
+  }
 
   std::map<FileId, std::vector<KeptTruncate>> truncates_;  // As in FileState.
   std::vector<KeyRange> dropped_;

@@ -9,11 +9,10 @@
 namespace stripeflow::meta {
 namespace {
 
-// Above the number of events that can share a revision, so that every window makes progress.
+// Above the number of keys that can share a revision, so that every window makes progress.
 constexpr std::uint32_t kWindowEventCount = 4 * BatchingStore::kMaxBatchSize;
-constexpr std::uint32_t kSortEventCount = 1024;
-// etcd refuses large requests, and a truncate's event grows with the number of the file's servers.
-constexpr std::size_t kMaxSortByteCount = 512 * kKiB;
+// More would save little, and enlarge the windows and the bound of the log.
+constexpr std::size_t kMaxDeletionCountPerKey = 8;
 // For this long, a reply that could be sent at once waits for the latest events.
 constexpr Duration kMaxReplyDelay = 100ms;
 // The tail keeps the deletion of a whole checkpoint until all servers have read it. Each server
@@ -49,6 +48,16 @@ Status CheckReadPosition(Revision after_revision, Revision last_revision) {
 void EventLog::Append(Operation& operation, const EventRecord& event) {
   operation.Write(kNewEvents.GetKey(event.file, runner_.loop().GenerateRandom()), event);
   operation.Write(kLastEventKey, Marker());
+}
+
+void EventLog::AppendDeletions(Operation& operation, std::vector<FileDeletion> deletions) {
+  for (auto next = deletions.begin(); next != deletions.end();) {
+    EventRecord event{next->file, std::move(next->servers)};
+    while (++next != deletions.end() &&
+           event.further_deletions.size() + 1 < kMaxDeletionCountPerKey)
+      event.further_deletions.push_back(std::move(*next));
+    Append(operation, event);
+  }
 }
 
 Task<Result<Revision>> EventLog::AppendBarrier() {
@@ -195,8 +204,14 @@ Task<Result<EventLog::Window>> EventLog::LoadWindow(Revision start_revision) {
   for (const KeyValue& entry : entries) {
     if (entry.revision <= start_revision || entry.revision > window.end_revision) continue;
     SF_CO_ASSIGN_OR_RETURN(EventRecord record, DecodeValue<EventRecord>(entry));
-    window.events.push_back({entry.revision, std::move(record), sizeof(Event) + entry.value.size(),
-                             runner_.loop().Now()});
+    std::vector<FileDeletion> deletions = std::exchange(record.further_deletions, {});
+    const std::size_t memory_size = sizeof(Event) + entry.value.size() / (1 + deletions.size());
+    const TimePoint now = runner_.loop().Now();
+    window.events.push_back({entry.revision, std::move(record), memory_size, now});
+    for (FileDeletion& deletion : deletions) {
+      window.events.push_back(
+          {entry.revision, {deletion.file, std::move(deletion.servers)}, memory_size, now});
+    }
   }
   co_return window;
 }

@@ -19,6 +19,8 @@ class EventLog {
       : runner_(runner), unbatched_store_(unbatched_store), extension_ended_(runner.loop()) {}
 
   void Append(Operation& operation, const EventRecord& event);
+  // The same with few keys, for deletions. It needs RemoveFilesRequest::kFormatVersion.
+  void AppendDeletions(Operation& operation, std::vector<FileDeletion> deletions);
   // Extends the log to a new revision, without an event, and returns it.
   Task<Result<Revision>> AppendBarrier();
   // The revision up to which every server has reported the log as applied.

@@ -3,6 +3,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
+
+#include "meta/active_format.h"
 #include "meta/locks/session_check.h"
 #include "meta/namespace/extended_attributes.h"
 #include "meta/namespace/file_queries.h"
@@ -107,6 +110,28 @@ Task<Status> CheckEmpty(Operation& operation, const PathReference& path, FileId 
   const KeyRange range = kEntries.GetChildRange(directory, 1);
   SF_CO_ASSIGN_OR_RETURN(const RangeResult first, co_await ReadRange(operation.store(), range));
   co_return first.entries.empty() ? Status() : MakePathError(ENOTEMPTY, path);
+}
+
+Status ValidateNames(const std::vector<std::string>& names) {
+  if (names.size() > RemoveFilesRequest::kMaxNameCount) {
+    return MakeError(EINVAL, "name_count={} exceeds {}", names.size(),
+                     RemoveFilesRequest::kMaxNameCount);
+  }
+  std::set<std::string_view> distinct_names;
+  for (const std::string& name : names) {
+    if (name.size() > kMaxNameSize)
+      return MakeError(ENAMETOOLONG, "name size={} exceeds {}", name.size(), kMaxNameSize);
+    if (!distinct_names.insert(name).second)
+      return MakeError(EINVAL, "name='{}' is repeated", name);
+  }
+  return {};
+}
+
+// Buffers the deletion of all keys of `file` but its entry.
+void DeleteRecords(Operation& operation, const FileInfo& file) {
+  operation.Delete(kFiles.GetKey(file.id));
+  if (file.user_attribute_version != 0) operation.Delete(kUserAttributes.GetKey(file.id));
+  if (file.type == FileType::kDirectory) operation.Delete(kDirectoryTimes.GetKey(file.id));
 }
 
 }  // namespace
@@ -284,6 +309,49 @@ Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
   co_return reply;
 }
 
+Task<Result<RemoveFilesReply>> DirectoryTree::RemoveFiles(Operation& operation,
+                                                          const RemoveFilesRequest& request) {
+  SF_CO_RETURN_IF_ERROR(ValidateNames(request.names));
+  std::vector<KeyRange> keys = {{kActiveFormatKey}, {kLastMutationKey}};
+  for (const std::string& name : request.names)
+    keys.push_back({kEntries.GetKey(request.directory, name)});
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::exchange(keys, {})));
+  SF_CO_RETURN_IF_ERROR(
+      co_await CheckFormatIsActive(operation, RemoveFilesRequest::kFormatVersion));
+  SF_CO_ASSIGN_OR_RETURN(const auto last_mutation,
+                         co_await ReadValue<Marker>(operation.store(), kLastMutationKey));
+  std::vector<FileId> ids;
+  for (const std::string& name : request.names) {
+    std::string key = kEntries.GetKey(request.directory, name);
+    SF_CO_ASSIGN_OR_RETURN(const auto entry, co_await operation.Read<EntryRecord>(std::move(key)));
+    ids.push_back(entry.value.id);
+    if (entry.exists()) keys.push_back({kFiles.GetKey(entry.value.id)});
+  }
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+
+  RemoveFilesReply reply{.revision = last_mutation.revision};
+  std::vector<FileDeletion> deletions;
+  for (std::uint32_t index = 0; index < ids.size(); ++index) {
+    if (ids[index] == 0) continue;
+    SF_CO_ASSIGN_OR_RETURN(auto stored,
+                           co_await operation.Read<FileInfo>(kFiles.GetKey(ids[index])));
+    FileInfo& file = stored.value;
+    const ResolvedPath resolved{request.directory, request.names[index]};
+    if (!IsRecordedName(file, resolved) || file.type == FileType::kDirectory ||
+        file.other_link_count != 0 ||
+        std::max(file.entry_revision, file.last_truncate.revision) > request.max_revision) {
+      reply.skipped_indexes.push_back(index);
+      continue;
+    }
+    DeleteEntry(operation, resolved);
+    DeleteRecords(operation, file);
+    if (file.type == FileType::kRegular)
+      deletions.push_back({file.id, std::move(file.layout.servers)});
+  }
+  events_.AppendDeletions(operation, std::move(deletions));
+  co_return reply;
+}
+
 Task<Status> DirectoryTree::PrefetchForRemove(Operation& operation, const RemoveRequest& request) {
   const PathReference& path = request.path;
   std::vector<KeyRange> keys = ListSessionKeys(request.orphan_session);
@@ -453,9 +521,7 @@ Task<Result<RemoveReply>> DirectoryTree::UnlinkFile(Operation& operation, const 
 }
 
 void DirectoryTree::DeleteFile(Operation& operation, const FileInfo& file) {
-  operation.Delete(kFiles.GetKey(file.id));
-  if (file.user_attribute_version != 0) operation.Delete(kUserAttributes.GetKey(file.id));
-  if (file.type == FileType::kDirectory) operation.Delete(kDirectoryTimes.GetKey(file.id));
+  DeleteRecords(operation, file);
   if (file.type == FileType::kRegular) events_.Append(operation, {file.id, file.layout.servers});
 }
 

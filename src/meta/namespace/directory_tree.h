@@ -7,6 +7,7 @@
 #include "meta/namespace/path_resolver.h"
 #include "meta/placement/shortage_wait.h"
 #include "protocol/meta_create_messages.h"
+#include "protocol/meta_removal_messages.h"
 
 namespace stripeflow::meta {
 
@@ -27,6 +28,8 @@ class DirectoryTree {
   Task<Result<CreateReply>> Create(Operation& operation, const CreateRequest& request);
   Task<Result<FileInfo>> Link(Operation& operation, const LinkRequest& request);
   Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
+  Task<Result<RemoveFilesReply>> RemoveFiles(Operation& operation,
+                                             const RemoveFilesRequest& request);
   Task<Result<RemoveReply>> Rename(Operation& operation, const RenameRequest& request);
   // Deletes `original`, and gives its names to `copy` in place of the one that it may have.
   Task<Status> ReplaceFile(Operation& operation, FileInfo& original, FileInfo& copy);
