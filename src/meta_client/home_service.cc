@@ -8,7 +8,7 @@ namespace {
 // The lookup waits in the queue of users' calls, so an overloaded service exceeds this.
 constexpr Duration kMaxLookupLatency = 500ms;
 constexpr Duration kLookupTimeout = 20s;
-constexpr Duration kMaxReturnInterval = 4min;
+constexpr Duration kMaxReturnInterval = 1min;
 constexpr int kReturnIntervalFactor = 4;
 
 }  // namespace

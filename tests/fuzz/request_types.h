@@ -18,6 +18,7 @@
 #include "protocol/meta_messages.h"
 #include "protocol/meta_path_messages.h"
 #include "protocol/meta_placement_messages.h"
+#include "protocol/meta_removal_messages.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/meta_watermark_messages.h"
@@ -58,25 +59,26 @@ using ServerRequests = std::tuple<
 
 // Every message that a metadata service accepts.
 using MetaRequests = std::tuple<
-    LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RenameRequest,
-    ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest, ReadDirectoryRequest,
-    ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest,
-    ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
-    ListSilentSessionsRequest, SetLockRequest, TestLockRequest, GetClusterViewRequest,
-    RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
-    ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest, AcceptRestoreRequest,
-    GetMembershipSnapshotRequest, ReportMembershipRequest, WaitForSnapshotsRequest,
-    ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
-    ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
-    ReplaceFileRequest, CheckNotMigratedRequest, CheckNotRestoredRequest,
-    ApplyStagedReplacementsRequest, StageReplacementRequest, ReportUnreachableRequest,
-    PublishPositionRequest, ExchangeEtcdProgressRequest, UpdateWitnessesRequest,
-    AllowUnlistedCopiesRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest,
-    RecordAppendVersionsRequest, FindLaterAppendRequest, GetSupportedFormatsRequest,
-    GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest, ReportFreeSpaceRequest,
-    PublishClaimRequest, GetClaimRequest, AnswerClaimRequest, KeepFileRequest, ListMountsRequest,
-    ForgetMountRequest, ReplaceClaimedFileRequest, FindMovedFileRequest,
-    GetExtendedAttributesRequest, SetExtendedAttributeRequest, LookupPathRequest>;
+    LookupRequest, PrepareCreateRequest, CreateRequest, RemoveRequest, RemoveFilesRequest,
+    RenameRequest, ReleaseOrphanRequest, SetAttributesRequest, TruncateRequest,
+    ReadDirectoryRequest, ListFilesRequest, GetLayoutsRequest, LinkRequest, GetQuotaRequest,
+    SetQuotaRequest, ReportLoadRequest, GetLoadRequest, OpenSessionRequest, RenewSessionRequest,
+    CloseSessionRequest, ListSilentSessionsRequest, SetLockRequest, TestLockRequest,
+    GetClusterViewRequest, RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest,
+    SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
+    AcceptRestoreRequest, GetMembershipSnapshotRequest, ReportMembershipRequest,
+    WaitForSnapshotsRequest, ReleaseRetainedFilesRequest, GetMetadataSpaceRequest,
+    FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest, FenceMigrationsRequest,
+    AbortMigrationRequest, RegisterCopyRequest, ReplaceFileRequest, CheckNotMigratedRequest,
+    CheckNotRestoredRequest, ApplyStagedReplacementsRequest, StageReplacementRequest,
+    ReportUnreachableRequest, PublishPositionRequest, ExchangeEtcdProgressRequest,
+    UpdateWitnessesRequest, AllowUnlistedCopiesRequest, GetRequestEpochRequest,
+    TruncateStateRequest, AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest,
+    GetSupportedFormatsRequest, GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest,
+    ReportFreeSpaceRequest, PublishClaimRequest, GetClaimRequest, AnswerClaimRequest,
+    KeepFileRequest, ListMountsRequest, ForgetMountRequest, ReplaceClaimedFileRequest,
+    FindMovedFileRequest, GetExtendedAttributesRequest, SetExtendedAttributeRequest,
+    LookupPathRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

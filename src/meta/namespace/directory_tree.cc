@@ -320,10 +320,12 @@ Task<Result<RemoveFilesReply>> DirectoryTree::RemoveFiles(Operation& operation,
       co_await CheckFormatIsActive(operation, RemoveFilesRequest::kFormatVersion));
   SF_CO_ASSIGN_OR_RETURN(const auto last_mutation,
                          co_await ReadValue<Marker>(operation.store(), kLastMutationKey));
+  // Every change of an entry also changes the record that has its name, so only that is watched.
   std::vector<FileId> ids;
   for (const std::string& name : request.names) {
     std::string key = kEntries.GetKey(request.directory, name);
-    SF_CO_ASSIGN_OR_RETURN(const auto entry, co_await operation.Read<EntryRecord>(std::move(key)));
+    SF_CO_ASSIGN_OR_RETURN(const auto entry,
+                           co_await ReadValue<EntryRecord>(operation.store(), std::move(key)));
     ids.push_back(entry.value.id);
     if (entry.exists()) keys.push_back({kFiles.GetKey(entry.value.id)});
   }

@@ -54,7 +54,7 @@ TEST_F(HomeServiceTest, ReturnsToAServiceThatFailsRepeatedlyBecomeRare) {
     if (CountCreates(1) > 0) ++return_count;
   }
   EXPECT_GE(return_count, 2);
-  EXPECT_LE(return_count, 5);
+  EXPECT_LE(return_count, 7);
 }
 
 }  // namespace
