@@ -1,4 +1,5 @@
-// Creates and unlinks empty files with many calls in flight, and prints the time of each phase. With
+// Creates and unlinks empty files with many calls in flight, and prints the time of each phase.
+// With
 // --checkpoint it makes a mount's calls for files that are created and renamed, and leaves the
 // files. The cluster is $STRIPEFLOW_CONFIG.
 #include <CLI/CLI.hpp>
