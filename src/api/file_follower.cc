@@ -5,6 +5,16 @@
 #include "protocol/rebalance_messages.h"
 
 namespace stripeflow::internal {
+namespace {
+
+Status MakeOvertakenError(const EngineFilePtr& opened) {
+  return MakeError(ESTALE,
+                   "a rebalance has moved file={}, and a later call has already changed that range "
+                   "of its copy",
+                   opened->handle.id);
+}
+
+}  // namespace
 
 EngineFilePtr FileFollower::GetCurrentFile(const EngineFilePtr& opened) const {
   if (!copy_) return opened;
@@ -49,9 +59,11 @@ Task<FileFollower::Outcome> FileFollower::RunQuery(IoThread& thread, EngineFileP
 Task<FileFollower::Outcome> FileFollower::RunModification(IoThread& thread, EngineFilePtr opened,
                                                           TimePoint deadline, Extent span,
                                                           FileCall call) {
-  const std::uint64_t sequence = ++last_sequence_;
+  ModificationLog& log = thread.modifications();
+  const std::uint64_t sequence = log.BeginModification();
   const auto own = modifications_.emplace(sequence, Modification{span}).first;
   const ScopeExit end_modification([&] {
+    log.EndModification(sequence);
     modifications_.erase(own);
     modification_ended_.NotifyAll();
   });
@@ -60,6 +72,7 @@ Task<FileFollower::Outcome> FileFollower::RunModification(IoThread& thread, Engi
     co_await modification_ended_.Wait();
   last_started_sequence_ = sequence;
   EngineFilePtr file = GetCurrentFile(opened);
+  if (!log.TryRecordAttempt(sequence, file->handle.id, span)) co_return MakeOvertakenError(opened);
   Task<Outcome> first_attempt = call(file);
   first_attempt.Start();
   permit.reset();
@@ -70,6 +83,8 @@ Task<FileFollower::Outcome> FileFollower::RunModification(IoThread& thread, Engi
     co_await WaitForModifications(sequence - 1);
     if (own->second.is_overtaken) co_return outcome;
     file = GetCurrentFile(opened);
+    if (!log.TryRecordAttempt(sequence, file->handle.id, span))
+      co_return MakeOvertakenError(opened);
     outcome = co_await call(file);
   }
   for (auto earlier = modifications_.begin(); earlier != own; ++earlier) {

@@ -39,7 +39,6 @@ class FileFollower {
 
   EngineFilePtr copy_;                                   // The latest one, if any.
   std::map<std::uint64_t, Modification> modifications_;  // In progress, by sequence.
-  std::uint64_t last_sequence_ = 0;
   std::uint64_t last_started_sequence_ = 0;
   std::uint64_t last_outdated_sequence_ = 0;  // Of those that began on a replaced file.
   Semaphore start_mutex_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "api/helper_threads.h"
+#include "api/modification_log.h"
 #include "api/operation_state.h"
 #include "client/engine.h"
 #include "meta_client/meta_client.h"
@@ -45,6 +46,7 @@ class IoThread {
   MetaClient& meta() { return meta_; }
   ClientEngine& engine() { return engine_; }
   HelperThreads& helpers() { return helpers_; }
+  ModificationLog& modifications() { return modifications_; }
 
  private:
   struct RunningJob {
@@ -67,6 +69,7 @@ class IoThread {
   MetaClient meta_;
   HelperThreads helpers_;
   ClientEngine engine_;
+  ModificationLog modifications_;
   std::atomic<std::uint64_t> last_job_id_ = 0;
   std::map<std::uint64_t, RunningJob> jobs_;
   std::thread thread_;

@@ -104,6 +104,26 @@ TEST_F(RebalanceTest, AnOpenOrAWriteAbortsAMoveAndTheLibraryFollowsOne) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "1920");
 }
 
+TEST_F(RebalanceTest, AWriteOfAnOldHandleReplacesNoLaterWriteOfANewOne) {
+  const auto client = cluster().Connect();
+  const File first = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
+  const File second = GetValue(client.Open("/file", {.can_write = true}));
+  ASSERT_TRUE(IsOk(first.Write(0, AsBytes("00"))));
+  ASSERT_TRUE(IsOk(MoveFile([] {})));
+  const File current = GetValue(client.Open("/file", {.can_write = true}));
+  // The old handles cannot find the copy before the last write has started.
+  cluster().Pause(Meta(0));
+  const Operation overlapped = first.WriteAsync({{0, AsBytes("1")}});
+  const Operation separate = second.WriteAsync({{1, AsBytes("2")}});
+  const Operation last = current.WriteAsync({{0, AsBytes("3")}});
+  cluster().Resume(Meta(0));
+  EXPECT_THAT(overlapped.Wait().status().code(), ::testing::AnyOf(0, ESTALE));
+  EXPECT_TRUE(IsOk(separate.Wait().status()));
+  EXPECT_TRUE(IsOk(last.Wait().status()));
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "32");
+  EXPECT_TRUE(IsOk(first.Write(0, AsBytes("4"))));
+}
+
 TEST_F(RebalanceTest, AMovedFileIsNotReportedAsDeletedWhileItsCopyCannotBeFound) {
   const File handle =
       GetValue(cluster().Connect().Open("/file", {.can_write = true, .creates = true}));
