@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "mount/support/mapped_file_fixture.h"
 #include "mount/support/mount_fixture.h"
 
 namespace stripeflow::test {
@@ -33,6 +34,20 @@ TEST_F(DirectoryChangeTest, TheMountPointShowsEachOwnChangeAtOnce) {
   struct stat status {};
   ASSERT_EQ(::stat(first_mount().path().c_str(), &status), 0);
   EXPECT_EQ(status.st_mode & ALLPERMS, 0700);
+}
+
+// The kernel discards the attributes of a lookup that another one has overtaken.
+TEST_F(DirectoryChangeTest, StatShowsAnotherMountsChangeBesideOtherStats) {
+  const std::string path = GetPath("directory");
+  ASSERT_EQ(::mkdir(path.c_str(), 0755), 0);
+  std::vector<std::jthread> pollers;
+  for (int index = 0; index < 6; ++index)
+    pollers.push_back(RunRepeatedly([&] { GetAttributes(path); }));
+  for (std::time_t seconds = 1; seconds <= 1500; ++seconds) {
+    const timespec times[] = {{seconds, 0}, {seconds, 0}};
+    ASSERT_EQ(::utimensat(AT_FDCWD, GetSecondPath("directory").c_str(), times, 0), 0);
+    ASSERT_EQ(GetAttributes(seconds % 2 == 0 ? path : path + "/").st_mtime, seconds);
+  }
 }
 
 }  // namespace

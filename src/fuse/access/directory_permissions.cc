@@ -20,6 +20,8 @@ void DirectoryPermissions::PrepareReply(FileInfo& info, TimePoint now) {
   if (info.permission_version > newest.version && now < entry.expiry)
     entry.has_hidden_change = true;
   if (info.permission_version >= newest.version) newest = Permissions::FromFile(info);
+  if (std::exchange(entry.change_time_ns, info.change_time_ns) != info.change_time_ns)
+    entry.other_time_expiry = entry.expiry;
   entry.expiry = now + kReplyLifetime;
   info.mode = newest.mode;
   info.uid = newest.uid;
@@ -55,6 +57,16 @@ bool DirectoryPermissions::TakeHiddenChange(FileId id, TimePoint now) {
   const auto entry = entries_.find(id);
   return entry != entries_.end() && (std::exchange(entry->second.has_hidden_change, false) ||
                                      now < entry->second.min_lookup_time);
+}
+
+bool DirectoryPermissions::MayHideTimes(const FileInfo& info, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find(info.id);
+  if (found == entries_.end()) return false;
+  const Entry& entry = found->second;
+  return info.permission_version == entry.permissions.version &&
+         now <
+             (info.change_time_ns == entry.change_time_ns ? entry.other_time_expiry : entry.expiry);
 }
 
 void DirectoryPermissions::RemoveExpired(TimePoint now) {

@@ -11,7 +11,7 @@ namespace stripeflow::mount {
 
 // The kernel discards the attributes in a reply if it has applied another one since the request,
 // even an older one. This class finds the lookups that could thus miss a change of a directory's
-// mode or owner (journal/mount.md). Thread-safe.
+// mode, owner or times (journal/mount.md). Thread-safe.
 class DirectoryPermissions {
  public:
   // Call it before each reply with `info`. If that is a directory, it gets the newest known mode,
@@ -28,6 +28,8 @@ class DirectoryPermissions {
   // Returns true once after a change that an earlier reply may hide, and before the time from
   // ScheduleLookup.
   bool TakeHiddenChange(FileId id, TimePoint now);
+  // Whether a recent reply had the permissions of `info`, but other times.
+  bool MayHideTimes(const FileInfo& info, TimePoint now);
   // Forgets the directories whose replies the kernel has had time to process.
   void RemoveExpired(TimePoint now);
 
@@ -37,6 +39,8 @@ class DirectoryPermissions {
     TimePoint expiry = TimePoint::min();
     bool has_hidden_change = false;
     TimePoint min_lookup_time = TimePoint::min();
+    std::int64_t change_time_ns = 0;                 // Of the latest reply.
+    TimePoint other_time_expiry = TimePoint::min();  // Of the replies with another one.
   };
 
   std::mutex mutex_;

@@ -53,6 +53,13 @@ bool IsQueryingName(pid_t thread_id, const std::string& name) {
   return !name.empty() && path.filename() == name && path.parent_path().filename() != "fd";
 }
 
+bool IsQueryingDirectory(pid_t thread_id, const std::string& name) {
+  const std::uint64_t address = ReadWaitingCall(thread_id).queried_path_address;
+  if (address == 0) return false;
+  const std::filesystem::path path = ReadPath(thread_id, address).lexically_normal();
+  return (path.has_filename() ? path : path.parent_path()).filename() == name;
+}
+
 bool HasCallEnded(pid_t thread_id, const CallRegisters& registers) {
   if (std::ranges::all_of(registers, std::logical_not()))
     return thread_id != 0 && ::kill(thread_id, 0) != 0 && errno == ESRCH;

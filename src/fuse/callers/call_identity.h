@@ -22,11 +22,13 @@ struct PathCall {
   bool may_be_prepared = false;  // See fuse/operations/create_operations.h.
 };
 
-// These three are for a thread that waits for the reply to its request.
+// These four are for a thread that waits for the reply to its request.
 PathCall ReadPathCall(pid_t thread_id);
 CallRegisters ReadCallRegisters(pid_t thread_id);
 // Whether the thread's call is known to have looked up `name` as the last component of its path.
 bool IsQueryingName(pid_t thread_id, const std::string& name);
+// The same for a directory, whose name can precede a final "/" or "/.".
+bool IsQueryingDirectory(pid_t thread_id, const std::string& name);
 
 // Whether the thread is known to have left the call with `registers`.
 bool HasCallEnded(pid_t thread_id, const CallRegisters& registers);

@@ -24,6 +24,16 @@ Task<CallRegisters> FetchCallRegisters(Shard& shard, const Request& request) {
                        [thread_id = request.caller().pid] { return ReadCallRegisters(thread_id); });
 }
 
+// The kernel discards the attributes of a lookup if it has meanwhile applied an older reply, and
+// answers stat from that one. Returns whether that can happen to this lookup of `name`.
+Task<bool> MayStatMissTimes(Shard& shard, pid_t thread_id, std::string name, const FileInfo& info) {
+  if (!shard.mount().directories().MayHideTimes(info, shard.loop().Now())) co_return false;
+  const PreparedOpens::OpenPtr open = shard.prepared_opens().Find(thread_id);
+  if (open && open->path.base == info.id) co_return false;
+  const auto check = [thread_id, name] { return IsQueryingDirectory(thread_id, name); };
+  co_return co_await RunOnExecutor(shard.loop(), shard.job_executor(), check);
+}
+
 std::optional<FileSnapshot> FindSnapshot(Shard& shard, const Request& request, FileId id) {
   return shard.mount().retries().FindSnapshot(request.caller().pid, id, shard.loop().Now());
 }
@@ -153,6 +163,9 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
       co_await SleepUntil(shard.loop(), lookup_time);
       continue;
     }
+    bool needs_getattr = false;
+    if (info.type == FileType::kDirectory && !origin.has_further_name)
+      needs_getattr = co_await MayStatMissTimes(shard, request.caller().pid, path.path, info);
     const bool is_answered = co_await ReplyIfRenamedConcurrently(shard, request, path, info);
     if (is_answered) co_return Status();
     shard.mount().hints().SaveLookup(request.caller().pid, path, info, origin.start_time,
@@ -164,6 +177,7 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
     }
     const auto previous = shard.mount().kernel_directories().FindPermissions(info.id);
     RecordLookup(shard.mount(), path, info);
+    if (needs_getattr) KernelInode(shard.mount().connection(), info.id).DiscardPendingReplies();
     ReplyEntry(shard, request, info, origin, previous);
     co_return Status();
   }
