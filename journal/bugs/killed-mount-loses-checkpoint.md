@@ -16,6 +16,6 @@ The child now holds the mount's own FUSE device, so not even a request that the 
 **Cost, counted.** Three stores for each buffered write, and a mutex when a file's buffer becomes used or empty. No message.
 While no metadata can change, calls on a mount that has died with buffered writes wait for up to `--timeout`, where they failed at once. The first version of the test hung in that way, with one of two servers paused.
 
-**What remains.** A SIGKILL of the whole control group takes the child too. `umount -f` ends the calls in the kernel before anything is marked. Only the mark in etcd would cover both.
+**What remains.** A SIGKILL of the whole control group takes the child too, and so does the death of a mount that is the first process of its PID namespace. `umount -f` ends the calls in the kernel before anything is marked. Only the mark in etcd would cover both.
 
 **Test.** `KilledMountTest`. `tests/known_issues/killed_mount_lets_rename_lose_checkpoint.py` kills the children too.
