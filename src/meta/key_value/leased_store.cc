@@ -7,6 +7,9 @@ namespace {
 
 // A single command makes fewer, and would gain nothing from a lease.
 constexpr std::size_t kReadCountBeforeAcquisition = 16;
+// After more changes of other services during those reads, the lease would be revoked at once, and
+// would only fail the batches that those services have in flight.
+constexpr std::uint64_t kMaxForeignChangeCount = 1;
 // Since the holder's last write. The next one then waits for the revocation.
 constexpr std::size_t kReadCountBeforeSharing = 256;
 // It allows for clocks that run at different rates.
@@ -71,6 +74,9 @@ Task<Result<TransactionResult>> LeasedStore::Read(Transaction transaction) {
 }
 
 void LeasedStore::NoteUncachedRead() {
+  if (store_.foreign_change_count() - foreign_change_count_ > kMaxForeignChangeCount)
+    read_count_ = 0;
+  if (read_count_ == 0) foreign_change_count_ = store_.foreign_change_count();
   if (++read_count_ < kReadCountBeforeAcquisition || acquisition_.size() != 0) return;
   if (IsLeaseAvailable() && loop_.Now() >= next_acquisition_time_) {
     acquisition_.Spawn(AcquireLease());

@@ -2,6 +2,7 @@
 
 #include "meta/key_value/operation.h"
 #include "meta/namespace/namespace_cache.h"
+#include "meta/restore/etcd_progress_sampler.h"
 
 namespace stripeflow::meta {
 
@@ -29,7 +30,7 @@ class LeasedStore final : public KeyValueStore {
   static constexpr Duration kTerm = 20ms;
 
   // `store` must be linearizable.
-  LeasedStore(EventLoop& loop, KeyValueStore& store)
+  LeasedStore(EventLoop& loop, EtcdProgressSampler& store)
       : loop_(loop), store_(store), mutex_(loop, 1) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
@@ -61,7 +62,7 @@ class LeasedStore final : public KeyValueStore {
   Task<Status> RemoveUnheldLease();
 
   EventLoop& loop_;
-  KeyValueStore& store_;
+  EtcdProgressSampler& store_;
   NamespaceCache cache_;
 
   Revision held_revision_ = 0;  // Of the key, or 0 if this service does not hold the lease.
@@ -74,6 +75,7 @@ class LeasedStore final : public KeyValueStore {
   Revision observation_revision_ = 0;
   // Of namespace keys: without a lease, or under the exclusive one since the last write.
   std::size_t read_count_ = 0;
+  std::uint64_t foreign_change_count_ = 0;  // At the first of the reads without a lease.
   TimePoint next_acquisition_time_;
   TimePoint next_sharing_time_;
   Semaphore mutex_;  // Of the writes of the key.

@@ -31,22 +31,23 @@ EtcdProgressSampler::EtcdProgressSampler(EventLoop& loop, RollbackGuard& guard,
 
 Task<Result<TransactionResult>> EtcdProgressSampler::Execute(Transaction transaction) {
   const bool is_change = std::ranges::any_of(transaction.puts, IsChange);
-  transaction.reads.push_back({kWitnessesKey});
+  transaction.reads.insert(transaction.reads.end(), {{kWitnessesKey}, {kLastWriterKey}});
   if (is_change) {
     transaction.puts.push_back({kLastWriterKey, EncodeValue(writer_id_)});
     transaction.puts.push_back({kWriters.GetKey(writer_id_), EncodeValue(Marker())});
-  } else {
-    transaction.reads.push_back({kLastWriterKey});
   }
   const std::uint64_t generation = guard_.generation();
   Result<TransactionResult> result = co_await guard_.Execute(std::move(transaction));
   if (!result.ok() || !result->is_applied) co_return result;
-  EtcdChange change{generation, result->revision, writer_id_};
-  if (!is_change) {
-    SF_CO_ASSIGN_OR_RETURN(const auto writer, DecodeStored<std::uint64_t>(result->ranges.back()));
-    result->ranges.pop_back();
-    change = {generation, writer.revision, writer.value};
+  // The reads of a transaction precede its writes.
+  SF_CO_ASSIGN_OR_RETURN(const auto writer, DecodeStored<std::uint64_t>(result->ranges.back()));
+  result->ranges.pop_back();
+  EtcdChange change{generation, writer.revision, writer.value};
+  if (change.writer_id != writer_id_ && change > last_foreign_change_) {
+    last_foreign_change_ = change;
+    ++foreign_change_count_;
   }
+  if (is_change) change = {generation, result->revision, writer_id_};
   SF_CO_ASSIGN_OR_RETURN(auto witnesses, DecodeStored<WitnessRecord>(result->ranges.back()));
   result->ranges.pop_back();
   if (result->term != term_ || guard_.generation() != generation_) {

@@ -21,6 +21,8 @@ class EtcdProgressSampler final : public KeyValueStore {
   Task<Status> WaitForSample(Revision revision);
   // Succeeds once it includes the changes up to `revision`, which a result of `term` has shown.
   Task<Status> WaitForChanges(Revision revision, std::uint64_t term);
+  // Counts the transactions that have found a new change of another service to be the last one.
+  std::uint64_t foreign_change_count() const { return foreign_change_count_; }
 
  private:
   struct Observation {
@@ -43,6 +45,8 @@ class EtcdProgressSampler final : public KeyValueStore {
   std::shared_ptr<const Observation> latest_observation_;
   std::optional<Revision> announced_revision_;  // Of the last change that `exchange_` has got.
   bool is_latest_announced_ = false;
+  EtcdChange last_foreign_change_;
+  std::uint64_t foreign_change_count_ = 0;
   TimePoint deadline_;  // Of the latest WaitForSample.
   Condition sampled_;
   TaskScope worker_;

@@ -80,6 +80,27 @@ TEST_F(CacheLeaseTest, ServicesShareTheLeaseWhileNobodyWritesAndShowEachChangeAt
   }
 }
 
+TEST_F(CacheLeaseTest, NoServiceTakesTheLeaseWhileSeveralChangeNames) {
+  std::vector<std::unique_ptr<ClientProcess>> clients;
+  const auto create_files = [this](MetaClient& meta, int index) -> Task<> {
+    for (int count = 0;; ++count) {
+      const CreateRequest request{.path = {.path = fmt::format("/{}-{}", index, count)}};
+      EXPECT_TRUE((co_await meta.Call(request, GetDeadline())).ok());
+    }
+  };
+  simulator_.RunFor(11s);
+  ASSERT_FALSE(HasLeaseKey());
+  TaskScope creators;
+  for (int index = 0; index < 12; ++index) {
+    clients.push_back(StartClient(fmt::format("creator{}", index), index % kServiceCount));
+    creators.Spawn(create_files(clients.back()->meta, index));
+  }
+  for (int step = 0; step < 2000; ++step) {
+    simulator_.RunFor(1ms);
+    ASSERT_FALSE(HasLeaseKey()) << "step=" << step;
+  }
+}
+
 TEST_F(CacheLeaseTest, APausedHolderDelaysAChangeOnlyForItsTerm) {
   FillCache();
   services_[0].process->Pause();
