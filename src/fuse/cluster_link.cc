@@ -53,9 +53,10 @@ Task<Result<FileInfo>> ClusterLink::SendLookup(PathReference path, TimePoint dea
     const LookupRequest request{.path = std::move(path)};
     co_return co_await meta_.Call(request, deadline);
   }
-  LookupPathRequest request{path.base};
-  if (!path.path.empty()) request.names.push_back(path.path);
+  LookupPathRequest request{.base = path.base, .includes_base = path.path.empty()};
+  if (!request.includes_base) request.names.push_back(path.path);
   SF_CO_ASSIGN_OR_RETURN(LookupPathReply reply, co_await LookUpNames(request, deadline));
+  if (reply.base) co_return std::move(*reply.base);
   if (reply.files.empty()) co_return MakeSystemError(path.path, ENOENT);
   co_return std::move(reply.files.front());
 }

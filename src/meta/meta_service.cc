@@ -418,6 +418,7 @@ class RunningService final : public MetaService {
           std::max(reply.permission_version, GetMinPermissionVersion(guard_.generation()));
     } else if constexpr (std::is_same_v<Reply, LookupPathReply>) {
       for (FileInfo& file : reply.files) RaisePermissionVersions(file);
+      if (reply.base) RaisePermissionVersions(*reply.base);
       if (reply.sibling) RaisePermissionVersions(*reply.sibling);
     }
   }

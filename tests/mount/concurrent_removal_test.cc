@@ -94,6 +94,17 @@ TEST_F(ConcurrentRemovalTest, ACallAppliesToTheFileThatHasReplacedItsSource) {
   }
 }
 
+TEST_F(ConcurrentRemovalTest, AMkdirDependsOnlyOnTheCurrentStateOfItsName) {
+  fs::remove(cluster().GetScratchPath("outside/directory"));
+  ResetDirectory();
+  const auto mkdir = [](const std::string& directory) {
+    return ::mkdir((directory + "name").c_str(), 0755);
+  };
+  EXPECT_EQ(CallAfterChange(mkdir, [&] { fs::create_directory(GetOtherPath("name")); }), EEXIST);
+  EXPECT_EQ(CallAfterChange(mkdir, [&] { fs::remove(GetOtherPath("name")); }), 0);
+  EXPECT_TRUE(fs::is_directory(GetOtherPath("name")));
+}
+
 TEST_F(ConcurrentRemovalTest, ACallDoesNotFailForWhatItsNamesHeldBefore) {
   const auto reset_names = [&] {
     fs::remove(GetOtherPath("source"));

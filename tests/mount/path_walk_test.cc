@@ -1,6 +1,7 @@
 // A path costs one call of the metadata service, or none under its lease, and is never outdated.
 
 #include <filesystem>
+#include <thread>
 
 #include "cluster/port_reservation.h"
 #include "mount/support/file_helpers.h"
@@ -56,6 +57,21 @@ TEST_F(PathWalkTest, ACreateAndARenameMakeFewLookupsAtAnyDepth) {
   });
   // Each of the three walks may also ask for the root directory. The kernel sends 18 lookups.
   EXPECT_LE(lookup_count, 7 * kFileCount);
+}
+
+TEST_F(PathWalkTest, AMkdirInASharedDirectoryMakesNoLookupUnderItsLock) {
+  constexpr int kDirectoryCount = 20;
+  const FileDescriptor parent = OpenFile(GetPath("a"), O_PATH);
+  const int lookup_count = CountLookups([&] {
+    for (int index = 0; index < kDirectoryCount; ++index) {
+      // The kernel's attributes of the parent expire.
+      std::this_thread::sleep_for(30ms);
+      std::jthread([&] {
+        EXPECT_EQ(::mkdirat(parent.get(), std::to_string(index).c_str(), 0755), 0);
+      }).join();
+    }
+  });
+  EXPECT_LT(lookup_count, kDirectoryCount);
 }
 
 TEST_F(PathWalkTest, ALeasedNameShowsEachChangeAtOnce) {

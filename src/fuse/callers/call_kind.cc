@@ -257,6 +257,8 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_readlink:
       return {.kind = CallKind::kOther, .path_addresses = {call.arguments[0]}};
     case SYS_mkdir:
+      return {
+          .kind = CallKind::kNameChange, .path_addresses = {call.arguments[0]}, .is_mkdir = true};
     case SYS_rmdir:
       return {.kind = CallKind::kNameChange, .path_addresses = {call.arguments[0]}};
     case SYS_link:
@@ -266,7 +268,8 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_symlinkat:
       return {CallKind::kNameChange};
     case SYS_mkdirat:
-      return {.kind = CallKind::kNameChange, .path_addresses = {call.arguments[1]}};
+      return {
+          .kind = CallKind::kNameChange, .path_addresses = {call.arguments[1]}, .is_mkdir = true};
     case SYS_fchmodat:
     case SYS_fchownat:
     case SYS_readlinkat:

@@ -81,6 +81,7 @@ struct SystemCallInfo {
   bool may_create_file = false;
   // An unlink, or a rename whose paths have one base and that has no flag but RENAME_NOREPLACE.
   bool may_remove_file = false;
+  bool is_mkdir = false;
   int open_flags = 0;  // O_EXCL for RENAME_NOREPLACE.
   CallRegisters registers{};
   // Of the only path of a call that asks for its file's attributes, such as stat or open, or 0.

@@ -16,9 +16,7 @@ void LeasedNames::Save(const LookupPathRequest& request, const LookupPathReply& 
   if (reply.lease_revision > revision_ || ids_.size() + files_.size() >= kMaxEntryCount) Clear();
   revision_ = reply.lease_revision;
   expiry_ = std::max(expiry_, send_time + reply.lease_duration_us * 1us);
-  if (request.names.empty()) {
-    for (const FileInfo& file : reply.files) files_.insert_or_assign(file.id, file);
-  }
+  if (reply.base) files_.insert_or_assign(request.base, *reply.base);
   FileId directory = request.base;
   for (std::size_t index = 0; index < request.names.size(); ++index) {
     const FileInfo* file = index < reply.files.size() ? &reply.files[index] : nullptr;

@@ -87,7 +87,15 @@ Result<FileInfo> PathWalk::GetNextResult() const {
 
 void PathWalks::Add(pid_t thread_id, WalkPtr walk) {
   const std::scoped_lock lock(mutex_);
+  if (walk->reply.base && (!root_walk_ || walk->start_time > root_walk_->start_time))
+    root_walk_ = walk;
   walks_[thread_id] = std::move(walk);
+}
+
+PathWalks::WalkPtr PathWalks::FindRootWalk() const {
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t last_change = last_changes_[GetBucketIndex({kRootDirectoryId})];
+  return root_walk_ && root_walk_->change_count >= last_change ? root_walk_ : nullptr;
 }
 
 PathWalks::WalkPtr PathWalks::Take(pid_t thread_id) {

@@ -51,6 +51,8 @@ class PathWalks {
 
   void Add(pid_t thread_id, WalkPtr walk);
   WalkPtr Take(pid_t thread_id);
+  // The walk with the newest attributes of the root directory, unless this mount has changed them.
+  WalkPtr FindRootWalk() const;
 
   // Call it after each change through this mount. `path` has one name, or none for a directory's
   // attributes, which the change of a name includes.
@@ -81,6 +83,7 @@ class PathWalks {
 
   mutable std::mutex mutex_;
   std::unordered_map<pid_t, WalkPtr> walks_;
+  WalkPtr root_walk_;
   std::uint64_t change_count_ = 0;
   // `change_count_` after the last change of any path in the bucket.
   std::vector<std::uint64_t> last_changes_ = std::vector<std::uint64_t>(kBucketCount);

@@ -26,6 +26,7 @@ bool MayEndCall(const PreparedOpen& open, int refused_flags) {
 
 bool PreparedOpen::IsUsable() const {
   if (is_outdated) return false;
+  if (arguments.is_mkdir) return !reply.file;
   if (!arguments.is_removal) return !MayEndCall(*this, O_EXCL | O_PATH | O_DIRECTORY);
   if (!reply.file || MayEndCall(*this, 0)) return false;
   return !target || (!target->is_outdated && !MayEndCall(*target, O_EXCL) &&
@@ -104,7 +105,7 @@ void PreparedOpens::ShareResult(const PreparedOpen& open) {
   for (const OpenPtr& other : ListByName(open.path)) {
     if (other->is_fetching || other->is_looked_up || other->start_time >= open.start_time) continue;
     // The two results of a rename must stay as IsUsable has seen them.
-    if (other->arguments.is_removal) continue;
+    if (!other->arguments.is_open()) continue;
     other->reply = open.reply;
     other->start_time = open.start_time;
     other->is_outdated = false;

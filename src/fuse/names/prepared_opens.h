@@ -16,14 +16,16 @@
 
 namespace stripeflow::mount {
 
-// Of an open with O_CREAT, or of a *removal*: an unlink or a rename.
+// Of an open with O_CREAT, a mkdir, or a *removal*: an unlink or a rename.
 struct PathCallArguments {
   bool operator==(const PathCallArguments&) const = default;
+  bool is_open() const { return !is_removal && !is_mkdir; }
 
   std::string path;
   std::string target_path;  // Of a rename.
   int flags = O_WRONLY;     // As in SystemCallInfo.
   bool is_removal = false;
+  bool is_mkdir = false;
 };
 
 // What the requests of one such call need while the kernel holds the directory's lock.

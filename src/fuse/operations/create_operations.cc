@@ -21,7 +21,7 @@ using OpenPtr = PreparedOpens::OpenPtr;
 constexpr Duration kCallPollInterval = 20us;
 constexpr int kMaxCallPollCount = 200;
 
-// Returns an empty path unless the thread is in an open with O_CREAT or in a removal.
+// Returns an empty path unless the thread is in an open with O_CREAT, a removal or a mkdir.
 PathCallArguments ReadCallArguments(pid_t thread_id) {
   SystemCallInfo call = ReadSystemCall(thread_id);
   for (int count = 0; call.kind == CallKind::kRunning && count < kMaxCallPollCount; ++count) {
@@ -30,6 +30,7 @@ PathCallArguments ReadCallArguments(pid_t thread_id) {
   }
   if (call.may_create_file)
     return {.path = ReadPath(thread_id, call.path_addresses[0]), .flags = call.open_flags};
+  if (call.is_mkdir) return {.path = ReadPath(thread_id, call.path_addresses[0]), .is_mkdir = true};
   if (!call.may_remove_file) return {};
   PathCallArguments arguments{.path = ReadPath(thread_id, call.path_addresses[0]),
                               .flags = O_WRONLY | call.open_flags,
@@ -61,12 +62,6 @@ std::string FindDirectoryName(Shard& shard, FileId directory) {
     return std::filesystem::path(shard.mount().connection().mount_point).filename();
   }
   return shard.mount().kernel_directories().FindPath(directory).value_or(PathReference()).path;
-}
-
-// The kernel repeats an open only once, so that attempt must not be able to fail with ESTALE.
-bool MayDeferCommit(Shard& shard, pid_t thread_id) {
-  return thread_id != 0 &&
-         !shard.mount().retries().MayBeRetryingOpen(thread_id, shard.loop().Now());
 }
 
 Task<BackingId> RegisterBackingFile(Shard& shard, FileId id) {
@@ -110,7 +105,7 @@ Task<OpenPtr> FindCurrentOpen(Shard& shard, pid_t thread_id, FileId directory) {
   PreparedOpens& opens = shard.prepared_opens();
   const OpenPtr open = opens.Find(thread_id);
   if (!open || open->path.base != directory) co_return nullptr;
-  if (open->is_looked_up && !open->arguments.is_removal) co_return nullptr;
+  if (open->is_looked_up && open->arguments.is_open()) co_return nullptr;
   const PathCallArguments arguments = co_await FetchArguments(shard, thread_id);
   if (arguments != open->arguments) {
     opens.Take(thread_id);
@@ -140,7 +135,7 @@ Task<OpenPtr> InspectCaller(Shard& shard, const Request& request, FileId directo
       }
       open.target = std::make_shared<PreparedOpen>(
           PreparedOpen{.path = {directory, target.filename()}, .arguments = arguments});
-    } else if (!arguments.is_removal) {
+    } else if (arguments.is_open()) {
       Result<JobSettings> job = jobs.FindJobs(caller);
       if (!job.ok()) return nullptr;
       open.job = std::move(*job);
@@ -272,7 +267,7 @@ Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathRef
   OpenPtr open = co_await FindCurrentOpen(shard, thread_id, path.base);
   NamespaceHints& hints = shard.mount().hints();
   hints.SetUnverifiedName(thread_id, std::nullopt);
-  if (open && open->arguments.is_removal) {
+  if (open && !open->arguments.is_open()) {
     const OpenPtr answer = SelectRemovalAnswer(open, path.path);
     if (answer && MayDeferCommit(shard, thread_id)) {
       answer->is_looked_up = true;
@@ -315,6 +310,11 @@ Task<Result<FileInfo>> ResolveName(Shard& shard, const Request& request, PathRef
 
 }  // namespace
 
+bool MayDeferCommit(Shard& shard, pid_t thread_id) {
+  return thread_id != 0 &&
+         !shard.mount().retries().MayBeRetryingOpen(thread_id, shard.loop().Now());
+}
+
 Task<std::optional<FileInfo>> PrepareOpen(Shard& shard, const Request& request, FileId directory) {
   return PrepareOpenIn(shard, request, directory, /*name=*/"");
 }
@@ -323,8 +323,7 @@ Task<Result<FileInfo>> LookUpName(Shard& shard, const Request& request, PathRefe
                                   LookupOrigin& origin) {
   const PathWalks::WalkPtr walk = co_await SelectWalk(shard, request.caller().pid, path);
   Task<Result<FileInfo>> lookup = ResolveName(shard, request, path, walk, origin);
-  if (walk && (!walk->call.may_be_prepared || walk->answered_count + 1 != walk->directory_count))
-    co_return co_await lookup;
+  if (walk && walk->answered_count + 1 != walk->directory_count) co_return co_await lookup;
   lookup.Start();
   // The name usually still leads to this directory, so the two calls can overlap.
   const FileId known_id = shard.mount().kernel_directories().FindId(path);
@@ -344,7 +343,7 @@ Task<Status> CreateAndOpen(Shard& shard, Request& request, PathReference path, m
   const OpenPtr open = opens.Take(caller.pid);
   opens.MarkOutdated(path);
   opens.RecordCreate(caller.pid, path.base, shard.loop().Now());
-  const bool is_deferred = open && open->is_looked_up && !open->arguments.is_removal &&
+  const bool is_deferred = open && open->is_looked_up && open->arguments.is_open() &&
                            HaveEqualFields(open->path, path) && MayDeferCommit(shard, caller.pid);
   shard.mount().retries().EndOpenRetry(caller.pid);
   if (is_deferred) {

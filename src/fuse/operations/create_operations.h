@@ -21,10 +21,13 @@
 //
 // Step 1 also finds the names of an unlink, or of a rename within the directory. They answer the
 // lookups if the kernel will then send the change, whose commit compares them. See
-// specs/prepared_removal.pml.
+// specs/prepared_removal.pml. The same holds for the absent name of a mkdir.
 //
 // Except for the last two, these functions run on the namespace shard.
 namespace stripeflow::mount {
+
+// The kernel repeats an open only once, so that attempt must not be able to fail with ESTALE.
+bool MayDeferCommit(Shard& shard, pid_t thread_id);
 
 // Await it before the reply to a getattr request for `directory`. If the caller is about to open a
 // file there with O_CREAT, it may return attributes that were read for that call.

@@ -230,6 +230,8 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference 
 
 Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t mode,
                       std::string symlink_target) {
+  shard.prepared_opens().Take(request.caller().pid);
+  const ScopeExit mark_outdated([&] { shard.prepared_opens().MarkOutdated(path); });
   SF_CO_ASSIGN_OR_RETURN(FileInfo info,
                          co_await CreateFile(shard, request, path, mode, symlink_target));
   shard.mount().directories().PrepareReply(info, shard.loop().Now());

@@ -4,6 +4,7 @@
 
 #include "base/run_on_executor.h"
 #include "fuse/mount.h"
+#include "fuse/operations/create_operations.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -15,19 +16,32 @@ Task<PathCall> FetchCall(Shard& shard, pid_t thread_id) {
                        [thread_id] { return ReadPathCall(thread_id); });
 }
 
-// Whether PrepareOpen will look up the last names of `walk`.
+// Whether PrepareOpen will look up the last names of `walk`. A mkdir keeps its name in the walk,
+// which alone can answer if that exists.
 bool WillPrepareOpen(Shard& shard, pid_t thread_id, const PathWalk& walk) {
-  if (!walk.call.may_be_prepared || walk.request.names.size() <= walk.directory_count) return false;
+  if (!walk.call.may_be_prepared || !MayDeferCommit(shard, thread_id) ||
+      walk.request.names.size() <= walk.directory_count)
+    return false;
   FileId directory = walk.request.base;
   for (const std::string& name : std::span(walk.request.names).first(walk.directory_count))
     directory = shard.mount().kernel_directories().FindId({directory, name});
   return shard.prepared_opens().HasOtherThread(thread_id, directory, shard.loop().Now());
 }
 
+// Another thread may have shown the kernel a later state of the name. An older one would detach the
+// directory that it has there, or move a directory back.
+bool ContradictsKernel(Shard& shard, const PathReference& path, const Result<FileInfo>& file) {
+  const KernelDirectories& directories = shard.mount().kernel_directories();
+  const FileId known_id = directories.FindId(path);
+  if (known_id != 0) return !file.ok() || file->id != known_id;
+  return file.ok() && directories.Contains(file->id);
+}
+
 Task<Status> FetchWalk(Shard& shard, PathWalk& walk) {
   walk.start_time = shard.loop().Now();
   walk.change_count = shard.mount().hints().walks().GetChangeCount();
   if (walk.request.names.size() > 1) {
+    walk.request.includes_base = walk.request.base == kRootDirectoryId;
     SF_CO_ASSIGN_OR_RETURN(
         walk.reply, co_await shard.link().LookUpNames(walk.request, shard.link().GetDeadline()));
   } else {
@@ -50,7 +64,8 @@ Task<WalkPtr> SelectWalk(Shard& shard, pid_t thread_id, PathReference path) {
   // Otherwise the name is probably the last one, or PrepareOpen will look up the next.
   const FileId known_id = shard.mount().kernel_directories().FindId(path);
   const bool may_begin = known_id != 0 && shard.link().MayLookUpNames() &&
-                         !shard.prepared_opens().HasOtherCreator(thread_id, known_id, now);
+                         !(shard.prepared_opens().HasOtherCreator(thread_id, known_id, now) &&
+                           MayDeferCommit(shard, thread_id));
   if (!may_continue && !may_begin) co_return nullptr;
   PathCall call = co_await FetchCall(shard, thread_id);
   if (may_continue && call == previous->call) co_return previous;
@@ -63,7 +78,8 @@ Task<Result<FileInfo>> LookUpInWalk(Shard& shard, pid_t thread_id, WalkPtr walk,
                                     LookupOrigin& origin) {
   PathWalks& walks = shard.mount().hints().walks();
   const bool is_first = walk && walk->answered_count == 0;
-  if (!walk || (!is_first && !walks.MayContinue(*walk, path, shard.loop().Now()))) {
+  if (!walk || (!is_first && (!walks.MayContinue(*walk, path, shard.loop().Now()) ||
+                              ContradictsKernel(shard, path, walk->GetNextResult())))) {
     origin.start_time = shard.loop().Now();
     co_return co_await shard.link().LookUpPath(std::move(path));
   }
@@ -83,6 +99,12 @@ Task<Result<FileInfo>> LookUpInWalk(Shard& shard, pid_t thread_id, WalkPtr walk,
 
 Task<std::optional<FileInfo>> FindWalkedDirectory(Shard& shard, pid_t thread_id, FileId id) {
   PathWalks& walks = shard.mount().hints().walks();
+  if (id == kRootDirectoryId) {
+    const WalkPtr walk = walks.FindRootWalk();
+    const bool is_recent =
+        walk && shard.loop().Now() < walk->reply_time + kDirectoryAttributeTimeout;
+    co_return is_recent ? walk->reply.base : std::nullopt;
+  }
   const WalkPtr walk = walks.Take(thread_id);
   if (!walk) co_return std::nullopt;
   const std::span<const FileInfo> files =

@@ -27,7 +27,7 @@ Status CheckRequest(const LookupPathRequest& request) {
 std::vector<KeyRange> PredictKeys(const PathHints& hints, const LookupPathRequest& request) {
   std::vector<KeyRange> keys;
   FileId directory = request.base;
-  if (request.names.empty()) hints.PredictKeys({directory}, /*needs_parent=*/false, keys);
+  if (request.includes_base) hints.PredictKeys({directory}, /*needs_parent=*/false, keys);
   for (std::size_t index = 0; index < request.names.size() && directory != 0; ++index) {
     if (index + 1 == request.names.size() && !request.sibling_name.empty())
       hints.PredictKeys({directory, request.sibling_name}, /*needs_parent=*/false, keys);
@@ -52,9 +52,11 @@ Task<Result<LookupPathReply>> ReadFiles(PathHints& hints, Operation& operation,
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(PredictKeys(hints, request)));
   LookupPathReply reply;
   PathReference path{request.base};
-  const std::size_t file_count = std::max<std::size_t>(request.names.size(), 1);
-  for (std::size_t index = 0; index < file_count; ++index) {
-    if (!request.names.empty()) path.path = request.names[index];
+  if (request.includes_base) {
+    SF_CO_ASSIGN_OR_RETURN(reply.base, co_await ReadEntry(hints, operation, path));
+  }
+  for (std::size_t index = 0; index < request.names.size(); ++index) {
+    path.path = request.names[index];
     SF_CO_ASSIGN_OR_RETURN(std::optional<FileInfo> file,
                            co_await ReadEntry(hints, operation, path));
     if (index + 1 == request.names.size() && !request.sibling_name.empty()) {

@@ -11,7 +11,7 @@ class LeasedNamesTest : public testing::Test {
   static constexpr Duration kTerm = 20ms;
 
   void Save(const std::string& name, Revision revision, TimePoint send_time) {
-    names_.Save({kRootDirectoryId, {name}}, {{{.id = ++last_id_}}, {}, revision, kTerm / 1us},
+    names_.Save({kRootDirectoryId, {name}}, {{{.id = ++last_id_}}, {}, {}, revision, kTerm / 1us},
                 send_time);
   }
   bool Contains(const std::string& name, TimePoint now) {
@@ -38,7 +38,7 @@ TEST_F(LeasedNamesTest, OnlyAReplyUnderTheSameLeaseExtendsAResult) {
 
 TEST_F(LeasedNamesTest, OnlyTheFirstMissingNameOfAPathIsAbsent) {
   const FileInfo directory{.id = 2, .type = FileType::kDirectory};
-  names_.Save({kRootDirectoryId, {"a", "b", "c"}}, {{directory}, {}, 1, kTerm / 1us}, kStart);
+  names_.Save({kRootDirectoryId, {"a", "b", "c"}}, {{directory}, {}, {}, 1, kTerm / 1us}, kStart);
   EXPECT_TRUE(names_.Find({directory.id}, kStart).value().ok());
   EXPECT_EQ(names_.Find({directory.id, "b"}, kStart).value().status().code(), ENOENT);
   EXPECT_FALSE(names_.Find({directory.id, "c"}, kStart));

@@ -44,11 +44,12 @@ TEST_F(PathLookupTest, FindsTheSiblingOnlyInTheLastDirectory) {
   EXPECT_FALSE(LookUpNames({"a", "absent", "file"}, "link").sibling);
 }
 
-TEST_F(PathLookupTest, ReturnsTheBaseForAnEmptyPath) {
+TEST_F(PathLookupTest, ReturnsTheBaseOnRequest) {
   const FileId id = LookUp("/a/b/file")->id;
-  EXPECT_EQ(Call(LookupPathRequest{id})->files.at(0).id, id);
+  const LookupPathRequest request{.base = id, .includes_base = true};
+  EXPECT_EQ(Call(request)->base.value().id, id);
   ASSERT_EQ(Remove("/a/b/file"), 0);
-  EXPECT_EQ(GetCode(LookupPathRequest{id}), ESTALE);
+  EXPECT_EQ(GetCode(request), ESTALE);
 }
 
 TEST_F(PathLookupTest, RefusesMalformedNames) {
