@@ -312,7 +312,8 @@ Status IndexUpdater::ApplyRecord(const PutGroup& record, const DataAddress& addr
 Status IndexUpdater::ApplyRecord(const UpdateFile& record, const DataAddress& /*address*/,
                                  CachedFile& file) {
   file.entry.state.Merge(record.update);
-  if (file.entry.state.is_deleted) {
+  // Most servers of a small file have no entry for it, and so no record.
+  if (file.entry.state.is_deleted && file.entry.position != 0) {
     Save(MakeKey(KeySpace::kPurge, record.file), MakeKey(KeySpace::kRecord, record.file));
     purge_files_.insert(record.file);
   }

@@ -163,11 +163,23 @@ TEST_F(IndexUpdaterTest, PurgeDoesNotScanTheTombstonesOfEarlierFiles) {
   IndexUpdater updater(index, {});
   constexpr FileId kFileCount = 200;
   for (FileId file = kFileCount; file > 0; --file) {
+    ASSERT_TRUE(updater.ApplyUnlogged(UpdateFile{file}, 1).ok());
     ASSERT_TRUE(test::GetValue(updater.ApplyUnlogged(MakeDeletion(file), 1)).needs_purge);
     ASSERT_FALSE(test::GetValue(updater.Purge(/*limit=*/16)).needs_purge);
     ASSERT_FALSE(contents.entries.contains(MakeKey(KeySpace::kPurge, file)));
   }
   EXPECT_LE(index.scanned_tombstone_count(), kFileCount);
+}
+
+TEST_F(IndexUpdaterTest, TheDeletionOfAFileWithoutRecordsStoresOnlyItsTombstone) {
+  const simulator::DriveOptions options;
+  simulator::IndexContents contents;
+  simulator::SimulatedIndex index(contents, options, random_);
+  IndexUpdater updater(index, {});
+  ASSERT_FALSE(test::GetValue(updater.Purge(/*limit=*/16)).needs_purge);
+  EXPECT_FALSE(test::GetValue(updater.ApplyUnlogged(MakeDeletion(1), 1)).needs_purge);
+  EXPECT_TRUE(contents.entries.contains(MakeKey(KeySpace::kFile, FileId{1})));
+  EXPECT_EQ(contents.entries.size(), 1);
 }
 
 }  // namespace
