@@ -1,6 +1,7 @@
 #include "client/size/file_size.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "client/connections/server_request.h"
 #include "client/file_queries.h"
@@ -28,11 +29,27 @@ bool CoversLatestTime(const Call& call, std::int64_t sent_time_ns, TimePoint sen
   return lead <= call.loop().Now() - send_time + kFileTimeTolerance;
 }
 
+SizeRequest MakeSizeRequest(Call& call, Revision min_revision, bool allows_provisional) {
+  return {.file = call.file(),
+          .min_revision = min_revision,
+          .allows_provisional = allows_provisional,
+          .append = call.announced_append(),
+          .client_time_ns = call.write_time_check().is_querying() ? 0 : GetLatestTime(call)};
+}
+
+Status MergeSizeReply(Call& call, ServerId server, const SizeReply& reply) {
+  if (reply.size > kMaxFileSize)
+    return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
+  // See ReportedSizes.
+  call.known_size().Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);
+  call.RecordWriteTime(reply.write_time_ns);
+  call.buffered_end_offset() = std::max(call.buffered_end_offset(), reply.buffered_end_offset);
+  return {};
+}
+
 // With `is_batched`, the server is not expected to wait.
 Task<Result<SizeBatchReply::Entry>> FetchSize(Call& call, ServerId server,
                                               SizeBatchRequest::Entry request, bool is_batched) {
-  request.query.append = call.announced_append();
-  if (!call.write_time_check().is_querying()) request.query.client_time_ns = GetLatestTime(call);
   SizeBatchReply::Entry entry;
   if (is_batched && !request.query.append) {
     SF_CO_ASSIGN_OR_RETURN(entry, co_await call.engine().size_batcher.Fetch(call, server, request));
@@ -40,27 +57,19 @@ Task<Result<SizeBatchReply::Entry>> FetchSize(Call& call, ServerId server,
     SF_CO_ASSIGN_OR_RETURN(entry.size,
                            co_await CallServer(call, server, "size query", request.query));
   }
-  const SizeReply& reply = *entry.size;
-  if (reply.size > kMaxFileSize) {
-    co_return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
-  }
-  // See ReportedSizes.
-  call.known_size().Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);
-  call.RecordWriteTime(reply.write_time_ns);
-  call.buffered_end_offset() = std::max(call.buffered_end_offset(), reply.buffered_end_offset);
+  SF_CO_RETURN_IF_ERROR(MergeSizeReply(call, server, *entry.size));
   co_return entry;
 }
 
 // Repeats the request while the server's answer is older than a truncate that this client knows.
 Task<Result<SizeBatchReply::Entry>> FetchCurrentSize(Call& call, ServerId server,
-                                                     bool allows_provisional,
-                                                     bool requests_lease = false) {
+                                                     bool allows_provisional, bool is_batched) {
   for (int lag_count = 0;; ++lag_count) {
-    const SizeRequest query{call.file(), call.known_size().truncate_revision, allows_provisional};
-    const SizeBatchRequest::Entry request{query, requests_lease};
+    const SizeBatchRequest::Entry request{
+        MakeSizeRequest(call, call.known_size().truncate_revision, allows_provisional)};
     SF_CO_ASSIGN_OR_RETURN(const SizeBatchReply::Entry entry,
-                           co_await FetchSize(call, server, request, /*is_batched=*/true));
-    if (entry.size->truncate_revision >= query.min_revision) co_return entry;
+                           co_await FetchSize(call, server, request, is_batched));
+    if (entry.size->truncate_revision >= request.query.min_revision) co_return entry;
     co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
   }
 }
@@ -78,7 +87,8 @@ class SizeRound {
         data_sizes_(pending_servers_.size(), kMaxFileSize),
         spare_count_(call.GetParityCount()),
         reported_sizes_(call),
-        changed_(call.loop()) {}
+        changed_(call.loop()),
+        first_requests_(pending_servers_.size()) {}
 
   // Whether a server was left out although another may have lost its copy of a mark.
   bool NeedsFinalReplies() const {
@@ -91,7 +101,7 @@ class SizeRound {
   // with the largest size has failed, or if NeedsFinalReplies.
   Task<Result<bool>> Run() {
     const TimePoint start_time = call_.loop().Now();
-    for (std::size_t index = 0; index < data_sizes_.size(); ++index) queries_.Spawn(Query(index));
+    SendQueries();
     const auto is_acting = [this](ServerId server) { return call_.servers().IsActing(server); };
     if (std::ranges::any_of(pending_servers_, is_acting)) {
       queries_.Spawn(SkipRebuiltShards(call_.engine().meta.cached_view()));
@@ -191,10 +201,47 @@ class SizeRound {
     if (std::erase_if(pending_servers_, is_rebuilt) != 0 && CanFinish()) changed_.NotifyAll();
   }
 
-  Task<> Query(std::size_t server_index) {
+  // The first attempt needs no task for each server, which would cost more than the rest of it.
+  void SendQueries() {
+    const std::vector<ServerId>& servers = call_.layout().servers;
+    const SizeRequest request =
+        MakeSizeRequest(call_, call_.known_size().truncate_revision, allows_provisional_);
+    if (request.append) {
+      for (std::size_t index = 0; index < servers.size(); ++index)
+        queries_.Spawn(FetchReply(index, Status(), /*is_batched=*/false));
+      return;
+    }
+    first_attempt_ = std::make_shared<SizeBatcher::Query>(SizeBatcher::Query{
+        call_, {request, requests_leases_}, std::bind_front(&SizeRound::HandleFirstReply, this)});
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      ServerLink& link = first_requests_[index].emplace(call_, servers[index], "size query").link();
+      call_.engine().size_batcher.Enqueue(first_attempt_, link, index);
+    }
+  }
+
+  void HandleFirstReply(std::size_t server_index, const Result<SizeBatchReply::Entry>& entry) {
+    if (!entry.ok() || !entry->size ||
+        entry->size->truncate_revision < first_attempt_->entry.query.min_revision) {
+      // Only a batch carries the watch, which a failed connection has lost.
+      return queries_.Spawn(FetchReply(server_index, entry.status(), /*is_batched=*/!entry.ok()));
+    }
+    first_requests_[server_index].reset();
+    const Status status = MergeSizeReply(call_, call_.layout().servers[server_index], *entry->size);
+    RecordReply(server_index, status.ok() ? entry : status);
+  }
+
+  Task<> FetchReply(std::size_t server_index, Status status, bool is_batched) {
+    if (!status.ok()) status = co_await first_requests_[server_index]->WaitForRetry(status);
+    first_requests_[server_index].reset();
+    if (!status.ok()) co_return RecordReply(server_index, status);
     const ServerId server = call_.layout().servers[server_index];
     const Result<SizeBatchReply::Entry> entry =
-        co_await FetchCurrentSize(call_, server, allows_provisional_, requests_leases_);
+        co_await FetchCurrentSize(call_, server, allows_provisional_, is_batched);
+    RecordReply(server_index, entry);
+  }
+
+  void RecordReply(std::size_t server_index, const Result<SizeBatchReply::Entry>& entry) {
+    const ServerId server = call_.layout().servers[server_index];
     std::erase(pending_servers_, server);
     if (entry.ok()) {
       const std::optional<SizeReply>& reply = entry->size;
@@ -230,6 +277,8 @@ class SizeRound {
   Status error_;
   ReportedSizes reported_sizes_;
   Condition changed_;
+  std::vector<std::optional<ServerRequest>> first_requests_;  // In the order of the layout.
+  std::shared_ptr<SizeBatcher::Query> first_attempt_;
   TaskScope queries_;
 };
 
@@ -277,7 +326,8 @@ Task<Status> CheckTruncateNotLost(Call& call, Revision revision) {
 // only with a server's reply.
 Task<Status> WaitForTruncate(Call& call, ServerId server, Revision revision, bool& is_found) {
   for (int lag_count = 0;; ++lag_count) {
-    const SizeBatchRequest::Entry request{{call.file(), revision, /*allows_provisional=*/true}};
+    const SizeBatchRequest::Entry request{
+        MakeSizeRequest(call, revision, /*allows_provisional=*/true)};
     SF_CO_ASSIGN_OR_RETURN(const SizeBatchReply::Entry entry,
                            co_await FetchSize(call, server, request, /*is_batched=*/false));
     const SizeReply& reply = *entry.size;
@@ -329,7 +379,7 @@ bool HasSizeLease(const Call& call) {
 Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
   call.known_size().Merge(revision, 0);
   const Result<SizeBatchReply::Entry> reply =
-      co_await FetchCurrentSize(call, server, /*allows_provisional=*/true);
+      co_await FetchCurrentSize(call, server, /*allows_provisional=*/true, /*is_batched=*/true);
   co_return reply.status();
 }
 

@@ -19,18 +19,29 @@ Task<Result<SizeBatchReply>> SendRequest(ServerLink& link, SizeBatchRequest batc
 
 }  // namespace
 
+void SizeBatcher::Enqueue(const std::shared_ptr<Query>& query, ServerLink& link,
+                          std::size_t index) {
+  auto found = queues_.find(link.id());
+  if (found == queues_.end()) found = queues_.emplace(link.id(), Queue{link}).first;
+  std::deque<QueuedQuery>& queries = found->second.queries;
+  // The queue of a silent server must not grow with the queries that have left it out.
+  while (!queries.empty() && queries.back().query.expired()) queries.pop_back();
+  while (!queries.empty() && queries.front().query.expired()) queries.pop_front();
+  queries.push_back({query, index});
+  RequestSend(found->second);
+}
+
 Task<Result<SizeBatchReply::Entry>> SizeBatcher::Fetch(Call& call, ServerId server,
                                                        SizeBatchRequest::Entry entry) {
   ServerRequest request(call, server, "size query");
-  Queue& queue = queues_.try_emplace(server, Queue{request.link()}).first->second;
   for (;;) {
-    // The queue of a silent server must not grow with the queries that have left it out.
-    while (!queue.queries.empty() && queue.queries.back().expired()) queue.queries.pop_back();
-    while (!queue.queries.empty() && queue.queries.front().expired()) queue.queries.pop_front();
-    const auto query = std::make_shared<Query>(Query{call, entry, decltype(Query::reply)(loop_)});
-    queue.queries.push_back(query);
-    RequestSend(queue);
-    Result<SizeBatchReply::Entry> reply = co_await query->reply.Wait();
+    const Promise<Result<SizeBatchReply::Entry>> promise(loop_);
+    const auto set_reply = [promise](std::size_t /*index*/, const auto& reply) {
+      promise.Set(reply);
+    };
+    const auto query = std::make_shared<Query>(Query{call, entry, set_reply});
+    Enqueue(query, request.link(), /*index=*/0);
+    Result<SizeBatchReply::Entry> reply = co_await promise.Wait();
     if (reply.ok() && reply->size) co_return reply;
     if (reply.ok()) break;
     SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(reply.status()));
@@ -41,8 +52,8 @@ Task<Result<SizeBatchReply::Entry>> SizeBatcher::Fetch(Call& call, ServerId serv
 }
 
 void SizeBatcher::RequestSend(Queue& queue) {
-  if (queue.is_sending || queue.queries.empty()) return;
-  ready_queues_.emplace(queue.link.id(), &queue);
+  if (queue.is_sending || queue.queries.empty() || std::exchange(queue.is_ready, true)) return;
+  ready_queues_.push_back(&queue);
   if (rounds_.size() == 0) rounds_.Spawn(RunRounds());
 }
 
@@ -51,32 +62,32 @@ Task<> SizeBatcher::RunRounds() {
   while (!ready_queues_.empty()) {
     // The other queries of this iteration of the loop join the round.
     co_await YieldToLoop(loop_);
-    const std::map<ServerId, Queue*> queues = std::exchange(ready_queues_, {});
+    const std::vector<Queue*> queues = std::exchange(ready_queues_, {});
     ++round_count_;
     awaited_count_ = queues.size() - DivideRoundingUp(queues.size(), kStragglerDivisor);
-    for (const auto& entry : queues) senders_.Spawn(SendBatch(*entry.second));
+    for (Queue* queue : queues) senders_.Spawn(SendBatch(*queue));
     if (awaited_count_ != 0) co_await round_ended_.WaitUntil(loop_.Now() + kMaxRoundTime);
   }
 }
 
 Task<> SizeBatcher::SendBatch(Queue& queue) {
+  queue.is_ready = false;
   SizeBatchRequest request;
-  std::vector<decltype(Query::reply)> promises;
+  std::vector<QueuedQuery> sent;
   StreamId recall_stream_id = 0;
-  for (; !queue.queries.empty() && promises.size() < kMaxSizeBatchCount;
-       queue.queries.pop_front()) {
-    const std::shared_ptr<Query> query = queue.queries.front().lock();
+  for (; !queue.queries.empty() && sent.size() < kMaxSizeBatchCount; queue.queries.pop_front()) {
+    const std::shared_ptr<Query> query = queue.queries.front().query.lock();
     if (!query) continue;
     if (query->call.before_size_query()) query->call.before_size_query()(queue.link);
     SizeLeaseTracker& leases = query->call.engine().size_leases;
     if (recall_stream_id == 0 && query->entry.requests_lease && leases.AreRecallsEnabled())
       recall_stream_id = leases.OpenRecallStream(queue.link);
     request.entries.push_back(query->entry);
-    promises.push_back(query->reply);
+    sent.push_back(std::move(queue.queries.front()));
   }
   const std::uint64_t round_number = round_count_;
   Result<SizeBatchReply> reply = SizeBatchReply();
-  if (!promises.empty()) {
+  if (!sent.empty()) {
     queue.is_sending = true;
     Task<Result<SizeBatchReply>> call =
         SendRequest(queue.link, std::move(request), recall_stream_id);
@@ -84,15 +95,17 @@ Task<> SizeBatcher::SendBatch(Queue& queue) {
     queue.is_sending = false;
     if (reply.ok()) queue.link.RecordReply();
   }
-  if (reply.ok() && reply->entries.size() != promises.size()) {
+  if (reply.ok() && reply->entries.size() != sent.size()) {
     reply = MakeError(EPROTO, "the reply has entry_count={}, expected {}", reply->entries.size(),
-                      promises.size());
+                      sent.size());
   }
-  for (std::size_t index = 0; index < promises.size(); ++index) {
+  for (std::size_t index = 0; index < sent.size(); ++index) {
+    const std::shared_ptr<Query> query = sent[index].query.lock();
+    if (!query) continue;
     if (reply.ok()) {
-      promises[index].Set(reply->entries[index]);
+      query->on_reply(sent[index].index, reply->entries[index]);
     } else {
-      promises[index].Set(reply.status());
+      query->on_reply(sent[index].index, reply.status());
     }
   }
   if (round_number == round_count_ && awaited_count_ != 0 && --awaited_count_ == 0)

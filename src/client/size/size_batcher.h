@@ -15,21 +15,31 @@ class Call;
 // out in rounds, and a server has one at a time, so the batches grow with the load.
 class SizeBatcher {
  public:
+  // One question to any number of servers. Destroying it cancels it.
+  struct Query {
+    Call& call;
+    SizeBatchRequest::Entry entry;
+    // It must not destroy a query. See Enqueue for `index`.
+    Function<void(std::size_t index, const Result<SizeBatchReply::Entry>&)> on_reply;
+  };
+
   explicit SizeBatcher(EventLoop& loop) : loop_(loop), round_ended_(loop) {}
 
+  // Sends `query` once through `link`. Its handler gets `index` with the reply.
+  void Enqueue(const std::shared_ptr<Query>& query, ServerLink& link, std::size_t index);
   // Returns the server's answer. One that it leaves out of its batch is asked for separately.
   Task<Result<SizeBatchReply::Entry>> Fetch(Call& call, ServerId server,
                                             SizeBatchRequest::Entry entry);
 
  private:
-  struct Query {
-    Call& call;
-    SizeBatchRequest::Entry entry;
-    Promise<Result<SizeBatchReply::Entry>> reply;
+  struct QueuedQuery {
+    std::weak_ptr<Query> query;
+    std::size_t index = 0;
   };
   struct Queue {
     ServerLink& link;
-    std::deque<std::weak_ptr<Query>> queries;  // A cancelled one has expired.
+    std::deque<QueuedQuery> queries;
+    bool is_ready = false;  // It is in `ready_queues_`.
     bool is_sending = false;
   };
 
@@ -39,7 +49,7 @@ class SizeBatcher {
 
   EventLoop& loop_;
   std::map<ServerId, Queue> queues_;
-  std::map<ServerId, Queue*> ready_queues_;  // For the next round.
+  std::vector<Queue*> ready_queues_;  // For the next round.
   std::uint64_t round_count_ = 0;
   std::size_t awaited_count_ = 0;  // Of the replies that end the current round.
   Condition round_ended_;
