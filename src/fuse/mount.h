@@ -63,6 +63,7 @@ class Mount {
   RingDetector& rings() { return rings_; }
   RequestBufferPool& buffers() { return *buffers_; }
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
+  SizeQueryRouter& size_queries() { return size_queries_; }
   StagedWriteTable& staged_writes() { return staged_writes_; }
 
  private:
@@ -78,6 +79,7 @@ class Mount {
   std::unique_ptr<RequestBufferPool> buffers_;
   std::unique_ptr<AsyncIo> async_io_;
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
+  SizeQueryRouter size_queries_;
   StagedWriteTable staged_writes_{clock_};
   ClaimTable claims_;
   DirectoryPermissions directories_;

@@ -93,7 +93,7 @@ class Shard {
   ThreadPool job_executor_;
   FileTable files_;
   RecordChecks record_checks_;
-  ChangeMonitor change_monitor_{link_, files_};
+  ChangeMonitor change_monitor_{*this};
   SpaceMonitor space_monitor_;
   PreparedOpens prepared_opens_{*loop_};
   ReleaseScheduler releases_{*loop_};

@@ -6,6 +6,7 @@
 #include "client/call.h"
 #include "client/write/mode_change.h"
 #include "fuse/callers/caller.h"
+#include "fuse/mount.h"
 #include "protocol/write_time.h"
 
 namespace stripeflow::mount {
@@ -43,10 +44,20 @@ EngineFilePtr FileNode::OpenEngineFile() const {
   EngineFilePtr other = *ClientEngine::OpenFile({id, layout});
   other->mode_tracker = file->mode_tracker;
   other->clock = file->clock;
+  other->known_size = file->known_size;
   return other;
 }
 
-Task<Status> FileNode::QuerySize(TimePoint deadline) {
+SizeQueryKind FileNode::ChooseGetattrQueryKind() const {
+  // The lease is for the open that may follow, and for its first calls.
+  if (open_count == 0 && write_behind.GetEndOffset() == 0) return SizeQueryKind::kWithWatchAndLease;
+  // This mount's own writes would end another shard's watch.
+  return open_count != 0 && !NeedsSizeWatch() && !is_exact_size_needed()
+             ? SizeQueryKind::kWithoutWatch
+             : SizeQueryKind::kWithWatch;
+}
+
+Task<Status> FileNode::QuerySize(TimePoint deadline, Shard* shard) {
   // The thousands of opens of a shared file would each ask every server. Any query that starts
   // after this call did can answer it.
   const std::uint64_t earlier_query_count = query_count_;
@@ -62,11 +73,21 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
     written_ends_.erase(query_number);
     query_ended_.NotifyAll();
   });
-  const TimePoint start_time = link_.loop().Now();
+  // An answer from the lease relies on the watch of the query that took it.
+  if (!is_size_watched()) file->size_lease = {};
+  const TimePoint now = link_.loop().Now();
+  const bool is_leased = file->size_lease.IsCurrent(now);
+  const TimePoint start_time = is_leased ? query_start_time_ : now;
   // Taken first, because a batch may finish after the servers have answered.
   std::uint64_t buffered_end = write_behind.GetEndOffset();
   const Revision buffered_revision = write_behind.GetTruncateRevision();
-  SF_CO_ASSIGN_OR_RETURN(std::uint64_t size, co_await link_.engine().WatchSize(file, deadline));
+  const SizeQueryKind kind = is_leased ? SizeQueryKind::kWithWatch : ChooseGetattrQueryKind();
+  if (shard != nullptr && kind == SizeQueryKind::kWithoutWatch) RecordSizeNotice();
+  Task<Result<std::uint64_t>> query =
+      shard != nullptr ? shard->mount().size_queries().QuerySize(*shard, *this, kind, deadline)
+                       : link_.engine().WatchSize(file, deadline);
+  SF_CO_ASSIGN_OR_RETURN(std::uint64_t size, co_await query);
+  if (IsBeingWritten(now)) file->size_lease = {};
   if (buffered_end > size && file->known_size.truncate_revision > buffered_revision) {
     // Only the servers know which of the buffered writes that truncate has cut.
     co_await write_behind.Drain();
@@ -115,6 +136,8 @@ void FileNode::RecordWrite(std::uint64_t end_offset) {
   for (auto& [query_number, end] : written_ends_) end = std::max(end, end_offset);
   last_known_size = std::max(last_known_size, end_offset);
   last_write_time_ = link_.loop().Now();
+  // Another shard may hold the lease, and a write-back does not wait for its recall.
+  file->size_lease = {};
   last_write_unix_time_ns_ = link_.engine().IssueFileTime(file);
 }
 

@@ -13,6 +13,7 @@
 #include "fuse/data/write_behind.h"
 #include "fuse/data/write_routing.h"
 #include "fuse/inodes/kernel_size.h"
+#include "fuse/inodes/size_query_router.h"
 #include "fuse/jobs/job_table.h"
 #include "fuse/locks/lock_holders.h"
 #include "fuse/names/file_creation.h"
@@ -50,6 +51,9 @@ struct ChangeWatch {
   bool is_updating_size = false;
   bool is_updating_pages = false;
   bool is_inflating = false;
+  // Whether another shard may have the size watch, and how many queries have left one there.
+  bool relies_on_other_shard = false;
+  std::uint64_t shared_query_count = 0;
 };
 
 // The state of a regular file that is open or was recently used. It belongs to one shard.
@@ -64,8 +68,9 @@ class FileNode {
   // Returns a counterpart of `file` for another shard.
   EngineFilePtr OpenEngineFile() const;
 
-  // Updates queried_size, and watches the size.
-  Task<Status> QuerySize(TimePoint deadline);
+  // Updates queried_size, and watches the size if that may be needed. With `shard`, which is the
+  // node's, the query is for a getattr request: it may share a round with those of other shards.
+  Task<Status> QuerySize(TimePoint deadline, Shard* shard = nullptr);
   // The exact size, including buffered writes, according to the finished query that began last. It
   // is valid for every caller whose own query has finished, and never becomes older.
   std::uint64_t queried_size() const { return queried_size_; }
@@ -181,6 +186,7 @@ class FileNode {
   MappedPages mapped_pages;  // Its tasks use the members above.
 
  private:
+  SizeQueryKind ChooseGetattrQueryKind() const;
   bool MayKernelLackPermissions() const;
 
   ClusterLink& link_;

@@ -117,14 +117,14 @@ Task<Result<FileInfo>> FetchAttributes(Shard& shard, FileNode& node,
   const TimePoint deadline = shard.link().GetDeadline();
   if (saved) {
     if (!saved->is_new_file || node.NeedsSizeWatch())
-      SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
+      SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline, &shard));
     node.ApplyWriteTimes(/*buffered_time_ns=*/0, saved->info);
     co_return saved->info;
   }
   const std::int64_t write_time_ns = node.GetBufferedWriteTime();
   Task<Result<FileInfo>> lookup = shard.link().LookUpFile(node.id);
   lookup.Start();
-  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
+  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline, &shard));
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
   if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
   node.ApplyWriteTimes(write_time_ns, info);

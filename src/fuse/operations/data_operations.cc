@@ -157,6 +157,7 @@ Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
   node.kernel_size.RecordInodeLock();
   const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
   shard.files().RevokeWindows(node.id);
+  co_await shard.change_monitor().ReplaceOtherShardsWatch(shard.files().Find(node.id));
   co_await node.write_behind.Drain();
   SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
                          co_await ChargeSize(shard, node, size));

@@ -232,6 +232,7 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
       SF_CO_RETURN_IF_ERROR(is_lowered);
   }
   co_await node->kernel_size.PrepareOpen(flags);
+  if (handle.can_write()) co_await shard.change_monitor().ReplaceOtherShardsWatch(node);
   co_await shard.change_monitor().CoverSizeChange(node);
   co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
   if (created == nullptr) {

@@ -5,6 +5,8 @@
 
 #include "base/scope_exit.h"
 #include "client/extent_list.h"
+#include "fuse/mount.h"
+#include "fuse/run_on_shard.h"
 #include "protocol/migration_messages.h"
 
 namespace stripeflow::mount {
@@ -48,11 +50,12 @@ Task<> InflateInode(std::shared_ptr<FileNode> node) {
 
 }  // namespace
 
-ChangeMonitor::ChangeMonitor(ClusterLink& link, const FileTable& files)
-    : link_(link),
-      files_(files),
-      size_update_ended_(link.loop()),
-      write_back_may_end_(link.loop()) {
+ChangeMonitor::ChangeMonitor(Shard& shard)
+    : shard_(shard),
+      link_(shard.link()),
+      files_(shard.files()),
+      size_update_ended_(shard.loop()),
+      write_back_may_end_(shard.loop()) {
   link_.engine().SetSizeChangeHandler(std::bind_front(&ChangeMonitor::HandleSizeNotice, this));
   link_.engine().SetFailedWriteHandler([this](FileId file, Extent extent) {
     if (const auto node = files_.open_nodes().find(file); node != files_.open_nodes().end())
@@ -68,6 +71,9 @@ void ChangeMonitor::Stop() {
 
 Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
                                        bool is_late_write, Callback extend_timeout) {
+  // See SizeQueryRouter.
+  if (Shard& owner = shard_.mount().GetShard(file); &owner != &shard_ && !pages)
+    co_return co_await ForwardSizeNotice(owner, file, server);
   const std::shared_ptr<FileNode> node = files_.Find(file);
   if (!node) co_return;
   ++node->watch.notice_count;
@@ -82,6 +88,18 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
   if (pages->size == 0) co_return co_await node->pages.Discard(*pages, std::move(extend_timeout));
   co_await node->mapped_pages.ApplyNotice(ConvertToFileRange(node->layout, server, *pages), server,
                                           is_late_write, std::move(extend_timeout));
+}
+
+Task<> ChangeMonitor::ForwardSizeNotice(Shard& owner, FileId file, ServerId server) {
+  Task<Status> handling =
+      RunOnShard<Status>(shard_, owner, [&owner, file, server]() -> Task<Status> {
+        const std::shared_ptr<FileNode> node = owner.files().Find(file);
+        if (!node || !node->watch.relies_on_other_shard) co_return Status();
+        co_await owner.change_monitor().HandleSizeNotice(file, server, /*pages=*/std::nullopt,
+                                                         /*is_late_write=*/false, nullptr);
+        co_return Status();
+      });
+  std::ignore = co_await handling;
 }
 
 Task<> ChangeMonitor::FinishWriteBack(FileNode& node) {
@@ -129,6 +147,16 @@ Task<> ChangeMonitor::CoverSizeChange(std::shared_ptr<FileNode> node) {
   }
 }
 
+Task<> ChangeMonitor::ReplaceOtherShardsWatch(std::shared_ptr<FileNode> node) {
+  if (!node->watch.relies_on_other_shard || node->open_count == 0) co_return;
+  const std::uint64_t shared_query_count = node->watch.shared_query_count;
+  node->RecordSizeNotice();
+  co_await CoverSizeChange(node);
+  // After the last close, a new query may have gone to another shard.
+  if (node->watch.shared_query_count == shared_query_count)
+    node->watch.relies_on_other_shard = false;
+}
+
 void ChangeMonitor::PollServers() {
   const TimePoint now = link_.loop().Now();
   std::set<ServerId> late_servers;
@@ -166,7 +194,9 @@ Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
       co_await RenewPageWatches(*node, std::vector(1, server));
     }
     // The next reply reports any change that precedes this watch.
-    if (changes.ok() && !change.is_watched && node->NeedsSizeWatch())
+    const bool needs_watch =
+        node->NeedsSizeWatch() || (node->watch.relies_on_other_shard && node->is_size_watched());
+    if (changes.ok() && !change.is_watched && needs_watch)
       link_.engine().RenewSizeWatch(node->file, server);
     // A late reply overstates the time of a change. An inflated inode can wait for the next one.
     const bool can_wait = changes.ok() && latency > kAnswerTimeout && node->StaysInflated();

@@ -7,6 +7,8 @@
 
 namespace stripeflow::mount {
 
+class Shard;
+
 // The kernel answers some calls from its inode and its page cache, without a request. So each size
 // query watches the size, each read of pages watches the bytes, and another host's change waits
 // until this class has updated the kernel.
@@ -19,13 +21,16 @@ class ChangeMonitor {
  public:
   static constexpr Duration kInterval = 200ms;
 
-  ChangeMonitor(ClusterLink& link, const FileTable& files);
+  explicit ChangeMonitor(Shard& shard);
 
   // Call it every kInterval.
   void PollServers();
   // Makes the inode of an open file at least as large as the file, if the mount has had a notice
   // since the last size query.
   Task<> CoverSizeChange(std::shared_ptr<FileNode> node);
+  // Await it before this mount changes an open file. Another shard's watch would report that
+  // change, and the update of the inode could then wait for the lock that the change holds.
+  Task<> ReplaceOtherShardsWatch(std::shared_ptr<FileNode> node);
   // Await it before each read for the page cache.
   Task<> BeginPageRead(FileNode& node, Extent extent);
   // Await it before the reply to a write-back. It waits for the other hosts' kernels, but not while
@@ -41,6 +46,7 @@ class ChangeMonitor {
 
   Task<> HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
                           bool is_late_write, Callback extend_timeout);
+  Task<> ForwardSizeNotice(Shard& owner, FileId file, ServerId server);
   Task<> RenewPageWatches(FileNode& node, std::vector<ServerId> servers);
   Task<> PollServer(ServerId server, NodeList nodes);
   void HandleLateServers(const std::shared_ptr<FileNode>& node,
@@ -49,6 +55,7 @@ class ChangeMonitor {
   void StartPageUpdate(const std::shared_ptr<FileNode>& node);
   Task<> UpdateSize(std::shared_ptr<FileNode> node);
 
+  Shard& shard_;
   ClusterLink& link_;
   const FileTable& files_;
   std::map<ServerId, TimePoint> poll_start_times_;  // Of the polls in progress.
