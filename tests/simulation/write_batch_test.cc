@@ -51,7 +51,7 @@ class BatchWriters {
 
 class WriteBatchTest : public testing::Test, public BatchWriters {};
 
-// The ratio of one run has a mean of 29.6% and a standard deviation of 1.3%, so the limit applies
+// The ratio of one run has a mean of 25% and varies by over a point, so the limit applies
 // to the sum of many.
 TEST(WriteBatchParityTest, StridedWritesShareTheirParity) {
   std::uint64_t parity_byte_count = 0;
@@ -64,7 +64,7 @@ TEST(WriteBatchParityTest, StridedWritesShareTheirParity) {
     if (seed == 1) writers.ExpectEachDiskCanBeLost();
   }
   // Alone, each needs 82%.
-  EXPECT_LT(parity_byte_count, written_byte_count * 30 / 100);
+  EXPECT_LT(parity_byte_count, written_byte_count * 27 / 100);
 }
 
 TEST_F(WriteBatchTest, WritesThatWaitForAPausedServerDelayNoOthers) {

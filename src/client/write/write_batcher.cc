@@ -16,8 +16,12 @@ constexpr std::size_t kMaxSmallFragmentCount = 4;
 constexpr std::size_t kMaxSharedMemberCount = 16;
 constexpr std::size_t kMaxBatchWriteCount = 64;
 constexpr Duration kMaxBatchDelay = 50ms;
-// A batch does not wait for a write that has taken this many times as long as its latest one.
-constexpr int kOverdueFactor = 4;
+// A batch waits until the file's other writes are at most this many times as numerous as its own.
+constexpr std::size_t kMaxOtherWriteFactor = 3;
+// It ignores a write whose current step has taken this many times the mean latency.
+constexpr int kOverdueFactor = 2;
+// The writes of one batch give similar samples, so the mean covers more than one batch.
+constexpr int kLatencySampleCount = 64;
 
 std::vector<PendingFragment*> ListFragments(WriteSlice& slice) {
   std::vector<PendingFragment*> fragments;
@@ -119,6 +123,7 @@ WriteBatcher::Entry::Entry(WriteBatcher& batcher, WriteSlice& slice)
       is_batched_(std::exchange(queue_.latest, this) != nullptr),
       list_(is_batched_ ? &queue_.sending : &queue_.others),
       position_(list_->insert(list_->end(), this)),
+      insertion_time_(slice.start_time),
       batch_started_(batcher.loop_) {}
 
 WriteBatcher::Entry::~Entry() {
@@ -133,6 +138,7 @@ WriteBatcher::Entry::~Entry() {
 
 Task<Status> WriteBatcher::Entry::Commit(std::vector<SizeMark> marks) {
   marks_ = std::move(marks);
+  const Duration data_latency = batcher_.loop_.Now() - slice_.start_time;
   batcher_.AddWaitingEntry(*this);
   if (!commit_request_) co_await batch_started_.Wait();
   TaskGroup steps(batcher_.loop_);
@@ -143,6 +149,7 @@ Task<Status> WriteBatcher::Entry::Commit(std::vector<SizeMark> marks) {
   SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
   const bool is_committed = co_await commit_request_->Wait();
   if (!is_committed) co_return co_await CommitSlice(slice_, marks_);
+  batcher_.RecordLatency(data_latency + (batcher_.loop_.Now() - insertion_time_));
   const std::vector<ServerId>& servers = commit_request_->commit_servers;
   slice_.call.notifying_servers().insert(servers.begin(), servers.end());
   co_return Status();
@@ -156,32 +163,53 @@ bool WriteBatcher::IsSmall(WriteSlice& slice) {
              slice.call.GetPlacement().CountDomains(slice.call.layout().servers);
 }
 
-void WriteBatcher::MoveEntry(Entry& entry, std::list<Entry*>& list) {
+void WriteBatcher::MoveEntry(Entry& entry, std::list<Entry*>& list) const {
   list.splice(list.end(), *entry.list_, entry.position_);
   entry.list_ = &list;
+  entry.insertion_time_ = loop_.Now();
+}
+
+std::size_t WriteBatcher::CountRecentEntries(const std::list<Entry*>& list, TimePoint min_time,
+                                             std::size_t max_count) {
+  std::size_t count = 0;
+  for (auto entry = list.rbegin();
+       entry != list.rend() && count < max_count && (*entry)->insertion_time_ >= min_time; ++entry)
+    ++count;
+  return count;
+}
+
+// The caps keep the writes that have waited for a paused server from delaying later batches.
+void WriteBatcher::RecordLatency(Duration latency) {
+  const Duration mean = mean_latency_.value_or(std::min(latency, kMaxBatchDelay));
+  mean_latency_ = mean + (std::min(latency, kOverdueFactor * mean) - mean) / kLatencySampleCount;
 }
 
 // A batch starts when as many writes wait as are still sending, which keeps the disks busy with
-// the others. No write waits for longer than its data took.
+// the others. While any is sending, it also needs a quarter of the file's writes: on throttled
+// disks, most of them are in earlier batches. A write waits at most for half the mean
+// latency, or for as long as its data took.
 void WriteBatcher::AddWaitingEntry(Entry& entry) {
   FileQueue& queue = entry.queue_;
   MoveEntry(entry, queue.waiting);
-  const TimePoint now = loop_.Now();
-  const Duration latency = now - entry.slice_.start_time;
-  std::size_t sending_count = 0;
-  for (auto other = queue.sending.rbegin();
-       other != queue.sending.rend() && sending_count <= queue.waiting.size() &&
-       now - (*other)->slice_.start_time <= kOverdueFactor * latency;
-       ++other) {
-    ++sending_count;
-  }
-  if (queue.waiting.size() == kMaxBatchWriteCount) return StartBatch(queue);
+  const std::size_t waiting_count = queue.waiting.size();
+  if (waiting_count == kMaxBatchWriteCount) return StartBatch(queue);
+  const TimePoint now = entry.insertion_time_;
+  const Duration latency =
+      std::max(mean_latency_.value_or(0s), 2 * (now - entry.slice_.start_time));
+  const TimePoint min_time = now - kOverdueFactor * latency;
+  const std::size_t max_other_count = kMaxOtherWriteFactor * waiting_count;
+  const std::size_t sending_count = CountRecentEntries(queue.sending, min_time, waiting_count + 1);
+  const bool is_due =
+      sending_count == 0 ||
+      (sending_count <= waiting_count &&
+       sending_count + CountRecentEntries(queue.others, min_time, max_other_count) <=
+           max_other_count);
   const auto start_batch = [this, &queue] { StartBatch(queue); };
-  if (sending_count <= queue.waiting.size()) {
+  if (is_due) {
     // Other acknowledgements may have arrived together with this one.
     queue.timer.StartAt(now, start_batch);
   } else if (!queue.timer.is_pending()) {
-    queue.timer.StartAfter(std::min(latency, kMaxBatchDelay), start_batch);
+    queue.timer.StartAfter(std::min(latency / 2, kMaxBatchDelay), start_batch);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/async.h"
@@ -46,6 +47,7 @@ class WriteBatcher {
     // The list of `queue_` that has this entry, at `position_`.
     std::list<Entry*>* list_;
     std::list<Entry*>::iterator position_;
+    TimePoint insertion_time_;
     std::vector<SizeMark> marks_;
     Condition batch_started_;
     // One for each fragment, in the order of the slice.
@@ -59,9 +61,10 @@ class WriteBatcher {
   static bool IsSmall(WriteSlice& slice);
 
  private:
+  // Each list is ordered by `insertion_time_`.
   struct FileQueue {
     explicit FileQueue(EventLoop& loop) : timer(loop) {}
-    std::list<Entry*> sending;  // Their data is not acknowledged yet. By start time.
+    std::list<Entry*> sending;  // Their data is not acknowledged yet.
     std::list<Entry*> waiting;  // For a batch.
     std::list<Entry*> others;
     const Entry* latest =
@@ -69,13 +72,18 @@ class WriteBatcher {
     Timer timer;
   };
 
-  static void MoveEntry(Entry& entry, std::list<Entry*>& list);
+  void MoveEntry(Entry& entry, std::list<Entry*>& list) const;
+  // Counts the entries that were inserted at or after `min_time`, up to `max_count`.
+  static std::size_t CountRecentEntries(const std::list<Entry*>& list, TimePoint min_time,
+                                        std::size_t max_count);
+  void RecordLatency(Duration latency);
   void AddWaitingEntry(Entry& entry);
   void StartBatch(FileQueue& queue);
   std::vector<std::shared_ptr<SharedRequest>> StartGroups(const std::vector<Entry*>& entries);
 
   EventLoop& loop_;
   std::map<FileId, FileQueue> queues_;
+  std::optional<Duration> mean_latency_;  // Of batched writes, without their wait for the batch.
 };
 
 }  // namespace stripeflow::client
