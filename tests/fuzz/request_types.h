@@ -55,7 +55,8 @@ using ServerRequests = std::tuple<
     MirrorRequest, FreeRowRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages,
     SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest,
     ReleaseBufferedVersionRequest, FenceChangesRequest, StartRebuildRequest, SaveSnapshotRequest,
-    GetSupportedFormatsRequest, GuaranteeRequest, RevokeGuaranteeRequest>;
+    GetSupportedFormatsRequest, GuaranteeRequest, RevokeGuaranteeRequest,
+    RecallableSizeBatchRequest, SizeLeaseRecall>;
 
 // Every message that a metadata service accepts.
 using MetaRequests = std::tuple<
