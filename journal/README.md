@@ -15,6 +15,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Commit records instead of etcd](commit-records.md)
 - [Modification times](write-times.md)
 - [Admission and scheduling](admission-and-scheduling.md)
+- [The order of waiters](order-of-waiters.md)
 - [Timeouts that fire under honest load](timeouts-under-load.md)
 - [The handshake against inline data for small writes](inline-writes.md)
 - [The parity's handshake](parity-handshake.md)

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "simulation/scenario.h"
 
@@ -53,6 +54,68 @@ TEST_P(CallOrderTest, NoCallWaitsForMuchMoreThanOneCallOfEachOtherRank) {
 
 INSTANTIATE_TEST_SUITE_P(, CallOrderTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "Reads" : "Writes"; });
+
+// Clients with equally many ranks saturate the disks.
+class LateClientTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kClientCount = 4;
+  static constexpr std::uint32_t kServerCount = 4;
+  static constexpr std::size_t kRankCount = 32;
+
+  LateClientTest() {
+    for (const auto& server : scenario_.servers())
+      server->drive().options().bytes_per_second = kMiB;
+  }
+  static ClusterConfig MakeConfig() {
+    ClusterConfig config = {.server_count = kServerCount,
+                            .client_count = kClientCount,
+                            .redundancy = Redundancy::kNone};
+    config.store.capacity = 64 * kMiB;
+    return config;
+  }
+  void StartClient(std::size_t client) {
+    for (std::size_t rank = 0; rank < kRankCount; ++rank) scenario_.Start(RunRank(client), client);
+  }
+  void RunUntilCallCount(std::size_t client, std::size_t count) {
+    scenario_.RunUntil([&] { return call_counts_[client] >= count; }, 10min, "the calls");
+  }
+  Task<Status> RunRank(std::size_t client) {
+    const EngineFilePtr file = *ClientEngine::OpenFile(file_.handle);
+    const ByteVector data(kServerCount * kStripeSize);
+    for (;; ++call_counts_[client]) {
+      const std::vector<WriteExtent> extents(1, {next_index_++ * data.size(), data});
+      const Status status = co_await scenario_.client(client).engine().Write(
+          file, extents, scenario_.simulator.Now() + kLongTimeout);
+      SF_EXPECT_OK(status);
+      SF_CO_RETURN_IF_ERROR(status);
+    }
+  }
+
+  std::array<std::size_t, kClientCount> call_counts_{};
+  std::uint64_t next_index_ = 0;
+  Scenario scenario_{MakeConfig()};
+  TrackedFile& file_ = scenario_.CreateFile();
+};
+
+TEST_F(LateClientTest, CatchesUpWhileTheDisksAreBusy) {
+  for (std::size_t client = 0; client + 1 < kClientCount; ++client) StartClient(client);
+  RunUntilCallCount(0, 128);
+  StartClient(kClientCount - 1);
+  RunUntilCallCount(0, 1024);
+  EXPECT_GT(call_counts_.back(), 1024 - 128 / 2);
+  EXPECT_LT(call_counts_.back(), 1024 + kRankCount);
+}
+
+TEST_F(LateClientTest, NewJobLeavesARunningOneHalfOfItsShare) {
+  StartClient(0);
+  RunUntilCallCount(0, 1024);
+  for (std::size_t client = 1; client < kClientCount; ++client) StartClient(client);
+  for (std::size_t count = 128; count <= 512; count += 128) {
+    const std::size_t initial_count = call_counts_[0];
+    RunUntilCallCount(1, count);
+    EXPECT_GE(call_counts_[0] - initial_count, 128 / 2) << "count=" << count;
+  }
+}
 
 }  // namespace
 }  // namespace stripeflow::simulation

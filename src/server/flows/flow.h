@@ -34,6 +34,7 @@ struct FlowPeer {
   // Whether a flow left the queue because the session was at its buffer limit or was probed.
   bool has_deferred_flows = false;
   bool allows_bypass = false;  // That of the latest flow.
+  double served_size = 0;      // It decays. See ServiceHistory.
 };
 
 struct FlowParameters {
@@ -79,6 +80,7 @@ class Flow : public std::enable_shared_from_this<Flow> {
   std::shared_ptr<FlowPeer> peer_;
   std::uint64_t sequence_number_ = 0;
   TimePoint arrival_time_;
+  TimePoint order_time_;  // The start time, less the session's bonus.
   std::uint64_t remaining_size_;
   std::uint32_t buffer_count_ = 0;
   bool is_active_ = false;

@@ -37,8 +37,7 @@ BufferReservation::~BufferReservation() {
 
 bool FlowScheduler::ServiceOrder::operator()(const Flow* left, const Flow* right) const {
   const auto get_key = [](const Flow& flow) {
-    return std::tuple(!flow.parameters_.is_urgent, flow.arrival_time_ - flow.parameters_.age,
-                      flow.sequence_number_);
+    return std::tuple(!flow.parameters_.is_urgent, flow.order_time_, flow.sequence_number_);
   };
   return get_key(*left) < get_key(*right);
 }
@@ -79,6 +78,7 @@ void FlowScheduler::AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> f
   }
   flow->sequence_number_ = ++last_sequence_number_;
   flow->arrival_time_ = loop_.Now();
+  flow->order_time_ = flow->start_time() - history_.GetAgeBonus(peer->served_size);
   if (peer->flows.size() >= options_.max_flow_count_per_session ||
       (counters_.active_count >= options_.max_flow_count && !EvictYoungerFlow(*flow))) {
     return SendBusy(*session, flow->stream_id());
@@ -181,6 +181,7 @@ void FlowScheduler::RecordPeerProgress(FlowPeer& peer) {
 
 void FlowScheduler::RecordTransfer(Flow& flow, std::uint64_t byte_count) {
   counters_.byte_count += byte_count;
+  if (!flow.parameters_.is_urgent) flow.peer().served_size += byte_count;
   const std::uint64_t size = std::min(byte_count, flow.remaining_size_);
   flow.remaining_size_ -= size;
   load_.CompleteBacklog(size);
@@ -276,6 +277,7 @@ void FlowScheduler::DispatchBuffers() {
     flow.buffer_count_ += count;
     SF_CHECK(used_count_ <= buffer_count_ && peer.buffer_count <= session_buffer_limit_);  // I2, I3
     SF_CHECK(is_urgent || used_count_ + reserved_count_ <= buffer_count_);                 // I4
+    if (!is_urgent && !flow.has_started_) history_.RecordWait(loop_.Now() - flow.start_time());
     const std::shared_ptr<Flow> owner = flow.shared_from_this();
     flow.OnGrant(count);
     flow.has_started_ = true;
@@ -311,6 +313,20 @@ void FlowScheduler::BypassAdmittedFlows() {
     SendBypass(flow->session(), *flow);
     EndFlow(*flow);
   }
+}
+
+void FlowScheduler::UpdateHistory() {
+  const double decay = history_.AdvanceTo(loop_.Now());
+  double total_size = 0;
+  std::size_t peer_count = 0;
+  for (const auto& entry : peers_) {
+    FlowPeer& peer = *entry.second;
+    peer.served_size *= decay;
+    if (peer.flows.empty()) continue;
+    total_size += peer.served_size;
+    ++peer_count;
+  }
+  history_.SetMeanServedSize(peer_count == 0 ? 0 : total_size / peer_count);
 }
 
 void FlowScheduler::StartScanTimer() {
@@ -371,6 +387,7 @@ void FlowScheduler::ScanFlows() {
   if (!stalled_peers.empty() && idle_count_ >= buffer_count_ / kProbeIdleDivisor) {
     ProbeWaitingPeers();
   }
+  UpdateHistory();
   const auto has_flows = [](const auto& entry) { return !entry.second->flows.empty(); };
   stragglers_.Update({used_count_ + prefetch_count_, awaited_count, idle_count_},
                      std::ranges::count_if(peers_, has_flows));

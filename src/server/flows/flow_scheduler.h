@@ -8,6 +8,7 @@
 #include "protocol/status_messages.h"
 #include "server/flows/backlog_limiter.h"
 #include "server/flows/flow.h"
+#include "server/flows/service_history.h"
 #include "server/health/health_monitor.h"
 #include "server/server_options.h"
 
@@ -87,6 +88,7 @@ class FlowScheduler {
   void ProbeWaitingPeers();
   void SendBypass(Session& session, Flow& flow);
   void BypassAdmittedFlows();
+  void UpdateHistory();
   void StartScanTimer();
   void ScanFlows();
 
@@ -115,6 +117,7 @@ class FlowScheduler {
   LoadMeter& load_;
   StragglerDetector& stragglers_;
   BacklogLimiter backlog_;
+  ServiceHistory history_;
   FlowStatus counters_;
   LatencyBuckets latencies_;
   Timer scan_timer_;
