@@ -138,7 +138,9 @@ bool StragglerDetector::DecideBypass(std::uint64_t size) {
   // The location record of each handoff waits for the disk's current commit. Calls that all wait
   // for a long one end together, and their next wave raises the peers' delay and thus the limit.
   const bool has_short_queue = IsLimitedByLink() || load_.GetLoad().delay <= GetDelayLimit() / 3;
-  if ((has_short_queue && delay <= GetDelayLimit()) || is_trial) {
+  // A handoff takes the peers' delay and then a commit of this disk, so an idle disk is no slower.
+  const bool is_idle_disk = !IsLimitedByLink() && load_.GetLoad().delay == Duration::zero();
+  if ((has_short_queue && delay <= (is_idle_disk ? 2 : 1) * GetDelayLimit()) || is_trial) {
     last_admission_time_ = now;
     return false;
   }

@@ -140,6 +140,14 @@ TEST_F(StragglerDetectorTest, SlowServerKeepsWhatItCanServeWithinThePeersDelay) 
   EXPECT_TRUE(detector_.DecideBypass(4608 * kKiB));
 }
 
+TEST_F(StragglerDetectorTest, IdleSlowDiskKeepsAFlowOfUpToTwiceThePeersDelay) {
+  StartSlow();
+  SetBacklog(0);
+  EXPECT_FALSE(detector_.DecideBypass(kChunkSize));  // No trial is due after it.
+  EXPECT_FALSE(detector_.DecideBypass(8 * kMiB));
+  EXPECT_TRUE(detector_.DecideBypass(12 * kMiB));
+}
+
 TEST_F(StragglerDetectorTest, SlowLinkKeepsOnlyAShortQueue) {
   buffers_ = kInTransit;
   StartSlow();
