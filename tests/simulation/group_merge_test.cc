@@ -33,6 +33,19 @@ class GroupMergeTest : public testing::Test {
     for (const auto& server : scenario_->servers()) size += server->GetStatus().disk.read_bytes;
     return size;
   }
+  std::uint64_t CountPasses() {
+    std::uint64_t count = 0;
+    for (const auto& server : scenario_->servers())
+      count += server->GetMetrics().redundancy.pass_count;
+    return count;
+  }
+  // No server is idle meanwhile.
+  void ReadWithoutPause(Duration duration) {
+    for (int index = 0; index < duration / 250ms; ++index) {
+      scenario_->Read(*file_, {kRecordSize, 16 * kStripeSize});
+      scenario_->RunFor(250ms);
+    }
+  }
   void ReadFor(Duration duration) {
     for (int second = 0; second < duration / 1s; second += 10) {
       scenario_->Read(*file_, {0, kRecordSize});
@@ -56,6 +69,20 @@ TEST_F(GroupMergeTest, WaitsUntilTheClientsAreIdle) {
   EXPECT_GE(GetParityRatio(), 0.5);
   scenario_->RunFor(2 * kMergeDelay);
   ExpectMergedAndProtected();
+}
+
+TEST_F(GroupMergeTest, OverwrittenLengthsNeedNoPassBeforeTheMerge) {
+  WriteRecords();
+  ReadFor(kMergeDelay);
+  ReadWithoutPause(kMergeDelay);
+  EXPECT_EQ(CountPasses(), 0);
+}
+
+TEST_F(GroupMergeTest, ALargerOverwriteAmongTheLengthsGetsAPassAtOnce) {
+  WriteRecords();
+  scenario_->Write(*file_, {2 * kCallSize + 1, kStripeSize - 1});
+  ReadFor(kMergeDelay / 2);
+  EXPECT_GT(CountPasses(), 0);
 }
 
 TEST_F(GroupMergeTest, ReadsTheOldParityInsteadOfTheMembers) {

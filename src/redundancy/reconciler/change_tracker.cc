@@ -143,6 +143,13 @@ Task<ChangeTracker::JobResult> ChangeTracker::Examine(JobKey key, Job& job) {
 
 void ChangeTracker::AddReclamationJobs(FileId file, const Job& examination,
                                        const LocalWindow& window) {
+  // A pass calls every server of the file, and would only find narrow groups.
+  if (window.has_negligible_overlaps && !examination.is_forced && !merges_.IsDue()) {
+    for (const std::uint64_t offset : window.overlap_offsets) {
+      merges_.AddRegion(file, offset / GetRegionSize(context_));
+    }
+    return;
+  }
   // An earlier examination has counted any other dead bytes.
   const std::uint64_t dead_bytes = examination.reclaimable_bytes == 0
                                        ? window.dead_bytes

@@ -14,6 +14,11 @@ constexpr std::size_t kMaxExtentCount = 4096;
 // For those that hide a window's only fragment. Their descriptors must fit into one message.
 constexpr std::size_t kMaxPrefixExtentCount = 2 * kMaxExtentCount;
 constexpr std::size_t kMinPageSize = 64;
+// Overlaps are negligible up to this size in each fragment, and this fraction of all their bytes.
+constexpr std::uint64_t kMaxNegligibleOverlapSize = 512;
+constexpr double kMaxNegligibleOverlapFraction = 0.01;
+// About the descriptor of the write that causes an overlap.
+constexpr std::uint64_t kOverlapCharge = 128;
 
 FragmentKey GetKey(const StoredFragment& stored) { return stored.entry.fragment.GetKey(); }
 
@@ -60,6 +65,27 @@ std::size_t CountHidingExtents(const std::vector<StoredFragment>& listed,
     }
   }
   return count;
+}
+
+// `live_extents` are the parts of `ranges` that each fragment of `snapshot` provides.
+bool AreOverlapsNegligible(const RangeSnapshot& snapshot, const std::vector<Extent>& ranges,
+                           const std::vector<std::vector<Extent>>& live_extents) {
+  std::uint64_t total_size = 0;
+  std::uint64_t total_charge = 0;
+  for (std::size_t index = 0; index < snapshot.fragments.size(); ++index) {
+    const FragmentEntry& entry = snapshot.fragments[index].entry;
+    const std::uint64_t size = entry.fragment.GetSize();
+    total_size += size;
+    const std::uint64_t live_size = SumSizes(live_extents[index]);
+    if (live_size == size) continue;
+    const std::uint64_t dead_size =
+        size - live_size - SumSizes(SubtractExtents(entry.fragment.extents, ranges));
+    if (dead_size > kMaxNegligibleOverlapSize || entry.state != FragmentState::kStored) {
+      return false;
+    }
+    total_charge += dead_size + kOverlapCharge;
+  }
+  return total_charge < kMaxNegligibleOverlapFraction * total_size;
 }
 
 void DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot snapshot,
@@ -152,6 +178,8 @@ Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, W
     if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
     auto live_extents = FindLiveExtents(snapshot, home, ranges);
     if (CountHidingExtents(listed, snapshot, live_extents) <= kMaxExtentCount) {
+      window.has_negligible_overlaps =
+          found.omitted_offsets.empty() && AreOverlapsNegligible(snapshot, ranges, live_extents);
       DescribeFragments(listed, std::move(snapshot), std::move(live_extents), window);
       co_return window;
     }

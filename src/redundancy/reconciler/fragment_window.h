@@ -18,6 +18,8 @@ struct LocalWindow {
   // Of the fragments in the range.
   std::size_t live_count = 0;
   std::uint64_t dead_bytes = 0;
+  // Whether the dead bytes are too few for a pass to trim anything, as after updates of a length.
+  bool has_negligible_overlaps = false;
 };
 
 // Lists at most `limit` fragments of `home` from `range.start`, and finds their live bytes. The

@@ -17,9 +17,10 @@ class MergeQueue {
 
   // A full queue drops the region, which the sweep after the next start finds again.
   void AddRegion(FileId file, std::uint64_t region);
+  // Whether a region that is added now would not wait.
+  bool IsDue() const;
 
  private:
-  bool IsDue() const;
   Task<> Run();
   Task<Status> MergeRegion(FileId file, std::uint64_t region, TimePoint change_time);
 
