@@ -31,9 +31,9 @@ stripeflow_add_seeded_bug(ack_before_flush store/log/log_writer.cc
 
 # Most commits are a single write that carries its flush.
 stripeflow_add_seeded_bug(flush_before_write store/io/log_device.cc
-  "MakeChain(std::move(write), BeginFlush())"
+  "MakeChain(std::move(write), std::move(flush))"
   "MakeChain(DiskOperation{DiskFlush(), [](Status) {}}, std::move(write),
-             DiskOperation{DiskWrite(), BeginFlush().on_done})")
+             DiskOperation{DiskWrite(), std::move(flush.on_done)})")
 
 stripeflow_add_seeded_bug(new_version_on_retry client/write/write_slice.cc
   "if (grant) return;"

@@ -49,6 +49,8 @@ struct DriveOptions {
   Duration index_latency{};
   // Shared by reads and writes. 0 is unlimited.
   std::uint64_t bytes_per_second = 0;
+  // See Disk::HasUnwrittenExtents. It does not change the latency.
+  bool has_unwritten_extents = false;
   // Allocating more gives ENOSPC.
   std::uint64_t capacity = std::numeric_limits<std::uint64_t>::max();
   // Whether the index keeps its updates in memory, as after a start on a full file system.

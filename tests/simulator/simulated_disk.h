@@ -24,6 +24,7 @@ class SimulatedDisk final : public SequentialDisk {
   void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) override;
   std::uint64_t GetInitialSize() const override { return initial_size_; }
   std::uint64_t GetAllocatedSize() const override { return drive_.contents_.allocated_size; }
+  bool HasUnwrittenExtents() const override { return drive_.options().has_unwritten_extents; }
 
  private:
   struct Operation {

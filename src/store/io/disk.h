@@ -30,6 +30,8 @@ struct DiskFlush {};
 struct DiskOperation {
   std::variant<DiskRead, DiskWrite, DiskFlush> request;
   Function<void(Status)> on_done;
+  // Whether `on_done` may wait for the chain's next operation, which saves a wake-up of the loop.
+  bool may_complete_with_next = false;
 };
 
 // One flat address space that holds the superblock and the segments. Bytes that were never written
@@ -55,6 +57,8 @@ class Disk {
   virtual std::uint64_t GetInitialSize() const { return UINT64_MAX; }
   // The end of what earlier processes have allocated.
   virtual std::uint64_t GetAllocatedSize() const { return 0; }
+  // Whether the flush after the first write to allocated space also commits a journal.
+  virtual bool HasUnwrittenExtents() const { return false; }
   // How much Allocate can reserve according to the last query, or nullopt if that is unknown.
   virtual std::optional<DiskSpace> GetSpace() const { return std::nullopt; }
   virtual void RefreshSpace(Completion on_done) { on_done({}); }

@@ -1,8 +1,10 @@
 #include "store/io/file_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <cstring>
@@ -89,7 +91,7 @@ class FileDisk final : public Disk {
       for (std::size_t index = 0; index < count; ++index) {
         chain->outcomes[index] = std::visit([this](auto& request) { return Execute(request); },
                                             chain->operations[index].request);
-        if (index + 1 == count) break;
+        if (index + 1 == count || chain->operations[index].may_complete_with_next) continue;
         loop_.Post([reference = std::weak_ptr(chain), index] {
           if (const auto running = reference.lock()) running->Complete(index + 1);
         });
@@ -113,6 +115,11 @@ class FileDisk final : public Disk {
 
   std::uint64_t GetInitialSize() const override { return initial_size_; }
   std::uint64_t GetAllocatedSize() const override { return initial_size_; }
+  bool HasUnwrittenExtents() const override {
+    struct statfs file_system = {};
+    return ::fstatfs(file_.get(), &file_system) == 0 &&
+           (file_system.f_type == EXT4_SUPER_MAGIC || file_system.f_type == XFS_SUPER_MAGIC);
+  }
   std::optional<DiskSpace> GetSpace() const override { return space_; }
 
   void RefreshSpace(Completion on_done) override {

@@ -24,8 +24,6 @@ constexpr std::size_t kFastDiskReadingSize = 16 * kMiB;
 constexpr double kWriteRefillFraction = 0.96;
 constexpr Duration kWriteBucketTime = 2ms;
 constexpr Duration kMaxWriteOverdraftTime = 60ms;
-// Each operation of a commit also writes a block. Those may take an eighth of a quota of bytes.
-constexpr double kMinBytesPerOperation = 8 * kBlockSize;
 // Above this rate of operations, commits wait only after the disk has stalled.
 constexpr double kMaxLowOperationRate = 2000;
 // A commit starts once its records have together waited this many times as long as the bucket asks.
@@ -40,6 +38,20 @@ constexpr double kMaxZeroFillBalancedSize = 256 * kKiB;
 constexpr double kMaxZeroFillLoad = 0.6;
 // Below this rate, location records and size marks would wait for seconds behind the zeros.
 constexpr double kMinZeroFillRate = 1 * kMiB;
+// The least that ext4 writes to convert an extent. For smaller commits, zeros also save bytes.
+constexpr std::int64_t kJournalCommitSize = kJournalOperationCount * kBlockSize;
+constexpr std::int64_t kSmallZeroFillSize = 128 * kKiB;
+
+// Each commit costs bytes that the store cannot see, up to 55 KiB with nested journals. So while a
+// disk stalls for more than this part of the time, small commits move further apart.
+// The part is above what a busy hypervisor usually withholds. See journal/small-commits.md.
+constexpr double kMaxStallFraction = 0.15;
+// What a sample adds to their interval, for a difference of 1 between the two fractions.
+constexpr double kIntervalGainSeconds = 0.015;
+constexpr Duration kMaxCommitInterval = 8ms;
+constexpr std::uint64_t kMaxSmallCommitSize = 1 * kMiB;
+// The wait after a commit's last record gains nothing, and this part of it shortens the interval.
+constexpr int kUnusedWaitDivisor = 100;
 
 // In bytes for each second.
 constexpr double kMinFastDiskRate = 1 * kGiB;
@@ -62,7 +74,8 @@ std::uint32_t CountOperations(std::uint64_t size) {
 
 }  // namespace
 
-void CommitBacklog::AddRecord(TimePoint now) {
+void CommitBacklog::AddRecord(TimePoint now, std::uint64_t record_size) {
+  size += record_size;
   if (record_count++ == 0) first_arrival_time = now;
   arrival_offset_sum += now - first_arrival_time;
   last_event_time = now;
@@ -89,19 +102,16 @@ DiskCost IoScheduler::BeginWrite(std::uint64_t size) {
   return ChargeWrite({size, CountOperations(size)});
 }
 
-DiskCost IoScheduler::BeginFlush() {
+DiskCost IoScheduler::BeginFlush(std::uint64_t write_size) {
   const std::uint32_t count = std::exchange(has_first_write_, false) ? kJournalOperationCount : 0;
-  return ChargeWrite({.operation_count = 1 + count, .ends_transfer = true});
+  return ChargeWrite({write_size, CountOperations(write_size) + 1 + count, /*ends_transfer=*/true});
 }
 
 DiskCost IoScheduler::ChargeWrite(DiskCost cost) {
   const TimePoint now = clock_.Now();
   writes_.Begin(now);
-  double rate = kWriteRefillFraction * model_.GetOperationRate(Direction::kWrite);
+  const double rate = kWriteRefillFraction * model_.GetOperationRate(Direction::kWrite);
   if (rate > kMaxLowOperationRate && !is_write_throttled_) return cost;
-  if (is_write_throttled_) {
-    rate = std::min(rate, model_.GetByteRate(Direction::kWrite) / kMinBytesPerOperation);
-  }
   write_refill_time_ = std::min(std::max(write_refill_time_, now - kWriteBucketTime) +
                                     ToDuration(cost.operation_count / rate),
                                 now + kMaxWriteOverdraftTime);
@@ -114,7 +124,11 @@ void IoScheduler::FinishRequest(Direction direction, const DiskCost& cost) {
   const std::optional<LoadSample> sample = (is_write ? writes_ : reads_).End(now, cost);
   if (!sample) return;
   model_.RecordSample(now, direction, *sample, is_write && AreWriteOperationsScarce());
-  if (is_write) is_write_throttled_ = sample->is_throttled;
+  if (!is_write) return;
+  is_write_throttled_ = sample->is_throttled;
+  const Duration step =
+      ToDuration(kIntervalGainSeconds * (sample->stall_fraction - kMaxStallFraction));
+  min_commit_interval_ = std::clamp<Duration>(min_commit_interval_ + step, 0s, kMaxCommitInterval);
 }
 
 void IoScheduler::RecordProbe(double operation_rate) {
@@ -138,16 +152,32 @@ std::size_t IoScheduler::GetMaxReadingSize() const {
   return is_fast ? kFastDiskReadingSize : kReadingSize;
 }
 
+TimePoint IoScheduler::GetCommitTime(const CommitBacklog& backlog) {
+  if (backlog.record_count == 0) return TimePoint::min();
+  TimePoint time = GetRefillTime(backlog);
+  if (min_commit_interval_ > 0s && backlog.size < kMaxSmallCommitSize)
+    time = std::max(time, commit_start_time_ + min_commit_interval_);
+  return std::min(time, backlog.last_event_time + kMaxArrivalGap);
+}
+
+void IoScheduler::RecordCommitStart(const CommitBacklog& backlog) {
+  const TimePoint now = clock_.Now();
+  if (now - std::exchange(commit_start_time_, now) >= kScarcityTime) min_commit_interval_ = {};
+  if (backlog.record_count == 0) return;
+  min_commit_interval_ -=
+      std::min(min_commit_interval_, (now - backlog.last_event_time) / kUnusedWaitDivisor);
+}
+
 // Each record's wait delays one writer, so a commit with many records starts earlier than one with
 // few. The overdraft adjusts itself until the mean rate is that of the bucket.
-TimePoint IoScheduler::GetCommitTime(const CommitBacklog& backlog) {
+TimePoint IoScheduler::GetRefillTime(const CommitBacklog& backlog) {
   const TimePoint now = clock_.Now();
-  if (write_refill_time_ <= now || backlog.record_count == 0) return TimePoint::min();
+  if (write_refill_time_ <= now) return TimePoint::min();
   commit_delay_time_ = now;
   const Duration bucket_delay = write_refill_time_ - backlog.first_arrival_time;
   const Duration delay = (backlog.arrival_offset_sum + kWaitFactor * bucket_delay) /
                          (backlog.record_count + kWaitFactor);
-  return std::min(backlog.first_arrival_time + delay, backlog.last_event_time + kMaxArrivalGap);
+  return backlog.first_arrival_time + delay;
 }
 
 bool IoScheduler::AreWriteOperationsScarce() const {
@@ -166,8 +196,10 @@ std::size_t IoScheduler::RecordFirstWrite(std::size_t max_fill_size) {
       mean_commit_size_ < kMaxZeroFillOperationCount * balanced_size &&
       GetBusyWriteRate() >= kMinZeroFillRate &&
       mean_commit_size_ < kMaxZeroFillLoad * seconds * model_.GetByteRate(Direction::kWrite);
-  return are_operations_the_limit && is_bandwidth_spare ? std::min(kMaxZeroFillSize, max_fill_size)
-                                                        : 0;
+  if (are_operations_the_limit && is_bandwidth_spare)
+    return std::min(kMaxZeroFillSize, max_fill_size);
+  const bool saves_bytes = has_unwritten_extents_ && zero_fill_saving_ >= kSmallZeroFillSize / 2;
+  return saves_bytes ? std::min<std::size_t>(kSmallZeroFillSize, max_fill_size) : 0;
 }
 
 void IoScheduler::RecordCommit(std::uint64_t size) {
@@ -178,6 +210,9 @@ void IoScheduler::RecordCommit(std::uint64_t size) {
   const double weight = 1.0 / std::clamp<std::uint64_t>(delayed_commit_count_, 1, kCommitMeanCount);
   mean_commit_size_ += weight * (static_cast<double>(size) - mean_commit_size_);
   mean_commit_interval_seconds_ += weight * (interval_seconds - mean_commit_interval_seconds_);
+  zero_fill_saving_ = std::clamp<std::int64_t>(
+      zero_fill_saving_ + kJournalCommitSize - static_cast<std::int64_t>(size), 0,
+      kSmallZeroFillSize);
 
   const Duration busy_time = writes_.busy_timer().GetTotal(now);
   const double seconds = ToSeconds(busy_time - std::exchange(measured_busy_time_, busy_time));

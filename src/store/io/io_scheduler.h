@@ -6,9 +6,10 @@ namespace stripeflow {
 
 // The records that wait for the next commit.
 struct CommitBacklog {
-  void AddRecord(TimePoint now);
+  void AddRecord(TimePoint now, std::uint64_t record_size);
 
   std::int64_t record_count = 0;
+  std::uint64_t size = 0;
   TimePoint first_arrival_time;
   // The sum of the arrival times, relative to the first.
   Duration arrival_offset_sum{};
@@ -24,7 +25,9 @@ class IoScheduler {
  public:
   static constexpr std::size_t kMaxZeroFillSize = 4 * kMiB;
 
-  IoScheduler(const Clock& clock, const DiskLimits& limits) : clock_(clock), model_(limits) {}
+  // See Disk::HasUnwrittenExtents.
+  IoScheduler(const Clock& clock, const DiskLimits& limits, bool has_unwritten_extents = false)
+      : clock_(clock), has_unwritten_extents_(has_unwritten_extents), model_(limits) {}
 
   DiskModel& model() { return model_; }
   const DiskModel& model() const { return model_; }
@@ -36,7 +39,8 @@ class IoScheduler {
   // Each returns the cost to pass to FinishRequest.
   DiskCost BeginRead(std::uint64_t size);
   DiskCost BeginWrite(std::uint64_t size);
-  DiskCost BeginFlush();
+  // `write_size` is that of a write which completes together with the flush.
+  DiskCost BeginFlush(std::uint64_t write_size = 0);
   void FinishRequest(Direction direction, const DiskCost& cost);
   void RecordProbe(double operation_rate);
 
@@ -48,8 +52,9 @@ class IoScheduler {
   // The limit of the reads in progress, in bytes.
   std::size_t GetMaxReadingSize() const;
 
-  // When to commit `backlog`. TimePoint::min() unless operations are scarce.
+  // When to commit `backlog`. TimePoint::min() unless operations are scarce or the disk stalls.
   TimePoint GetCommitTime(const CommitBacklog& backlog);
+  void RecordCommitStart(const CommitBacklog& backlog);
   // Whether commits have recently waited for operations.
   bool AreWriteOperationsScarce() const;
   // The next write extends the part of the disk that was ever written. Returns the size of the
@@ -70,9 +75,11 @@ class IoScheduler {
 
  private:
   DiskCost ChargeWrite(DiskCost cost);
+  TimePoint GetRefillTime(const CommitBacklog& backlog);
   double GetBusyWriteRate() const;
 
   const Clock& clock_;
+  const bool has_unwritten_extents_;
   DiskModel model_;
   LoadMonitor reads_;
   LoadMonitor writes_;
@@ -87,10 +94,15 @@ class IoScheduler {
   bool is_write_throttled_ = false;
   TimePoint commit_delay_time_ = TimePoint::min();
   TimePoint commit_time_;
+  TimePoint commit_start_time_;
+  // The time from the start of one small commit to that of the next.
+  Duration min_commit_interval_{};
   // The consecutive commits while operations were scarce, and moving means of them.
   std::uint64_t delayed_commit_count_ = 0;
   double mean_commit_size_ = 0;
   double mean_commit_interval_seconds_ = 0;
+  // What zeros would have saved the recent commits, in bytes.
+  std::int64_t zero_fill_saving_ = 0;
   // Sums of the commits that decay with busy time.
   double recent_commit_size_ = 0;
   double recent_busy_seconds_ = 0;

@@ -60,6 +60,7 @@ LoadSample LoadMonitor::MakeSample(TimePoint now) const {
   return {.byte_rate = static_cast<double>(window.size) / seconds,
           .operation_rate = static_cast<double>(window.operation_count) / seconds,
           .transfer_rate = static_cast<double>(window.transfer_count) / seconds,
+          .stall_fraction = ToSeconds(window.stall_time) / seconds,
           .is_throttled = is_throttled,
           .is_saturated = is_throttled || is_queued,
           .has_idle_time = has_idle_time};

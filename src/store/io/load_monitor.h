@@ -34,6 +34,8 @@ struct LoadSample {
   double byte_rate = 0;
   double operation_rate = 0;
   double transfer_rate = 0;
+  // The part of the time in which the disk stalled.
+  double stall_fraction = 0;
   // The disk was fast at times and stalled at others, as one with a quota does.
   bool is_throttled = false;
   // It was throttled, or always had several requests in progress.

@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kBlockReadAttemptCount = 8;
 constexpr Duration kBlockRetryDelay = 5ms;
+// Up to this size, nothing gains from the end of a write before that of its flush.
+constexpr std::uint64_t kMaxSmallWriteSize = 256 * kKiB;
 
 // Linux has many codes for a failed request, such as ENODATA for a medium error, EILSEQ, EAGAIN and
 // EUCLEAN. The callers give some of them other meanings.
@@ -171,12 +173,23 @@ void LogDevice::WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffer
                               Disk::Completion on_written, Disk::Completion on_flushed) {
   SF_CHECK(!is_flushing_);
   flush_waiters_.push_back(std::move(on_flushed));
-  DiskOperation write = BeginWrite({offset, std::move(buffers)},
-                                   [this, on_written = std::move(on_written)](Status status) {
-                                     flush_start_time_ = loop_.Now();
-                                     on_written(std::move(status));
-                                   });
-  Submit(MakeChain(std::move(write), BeginFlush()));
+  const std::uint64_t size = GetTotalSize(buffers);
+  // A small write and its flush are one request to the scheduler.
+  const bool is_small = size <= kMaxSmallWriteSize;
+  const std::optional<DiskCost> cost =
+      is_small ? std::nullopt : std::optional(scheduler_.BeginWrite(size));
+  auto finish_write = [this, cost, on_written = std::move(on_written)](const Status& status) {
+    if (cost) {
+      FinishRequest(Direction::kWrite, *cost);
+      flush_start_time_ = loop_.Now();
+    }
+    RecordOutcome(status);
+    on_written(ConvertToIoError(status));
+  };
+  DiskOperation write{DiskWrite{offset, std::move(buffers)}, std::move(finish_write),
+                      /*may_complete_with_next=*/is_small};
+  DiskOperation flush = BeginFlush(is_small ? size : 0);
+  Submit(MakeChain(std::move(write), std::move(flush)));
 }
 
 void LogDevice::StartFlushIfDue() {
@@ -189,12 +202,12 @@ void LogDevice::StartFlushIfDue() {
   Submit(MakeChain(BeginFlush()));
 }
 
-DiskOperation LogDevice::BeginFlush() {
+DiskOperation LogDevice::BeginFlush(std::uint64_t write_size) {
   flush_timer_.Cancel();
   flush_due_time_ = TimePoint::max();
   is_flushing_ = true;
   flush_start_time_ = loop_.Now();
-  const DiskCost cost = scheduler_.BeginFlush();
+  const DiskCost cost = scheduler_.BeginFlush(write_size);
   return {DiskFlush(),
           [this, cost, waiters = std::exchange(flush_waiters_, {})](const Status& status) {
             FinishRequest(Direction::kWrite, cost);

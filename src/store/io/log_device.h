@@ -21,7 +21,7 @@ class LogDevice {
   LogDevice(EventLoop& loop, Disk& disk, const DiskLimits& limits = {})
       : loop_(loop),
         disk_(disk),
-        scheduler_(loop, limits),
+        scheduler_(loop, limits, disk.HasUnwrittenExtents()),
         probe_finished_(loop),
         flush_timer_(loop) {}
 
@@ -67,7 +67,7 @@ class LogDevice {
   void FinishRequest(Direction direction, const DiskCost& cost);
   void StartProbe();
   DiskOperation BeginWrite(DiskWrite write, Disk::Completion on_done);
-  DiskOperation BeginFlush();
+  DiskOperation BeginFlush(std::uint64_t write_size = 0);
   void StartFlushIfDue();
   void FinishFlush(const std::vector<Disk::Completion>& waiters);
   void RecordOutcome(const Status& status);

@@ -53,8 +53,8 @@ void LogWriter::Append(PendingAppend append) {
     delay_timer_.Cancel();
     if (append.max_commit_delay > 0s) delay_timer_.StartAt(end_time, [this] { Resume(); });
   }
+  backlog_.AddRecord(loop_.Now(), append.GetSize());
   queue_.Push(std::move(append));
-  backlog_.AddRecord(loop_.Now());
   Resume();
 }
 
@@ -102,7 +102,7 @@ void LogWriter::StartCommitIfDue() {
   if (unflushed_.empty()) return;
   committing_count_ = unflushed_.size();
   uncommitted_size_ = 0;
-  backlog_ = {};
+  scheduler_.RecordCommitStart(std::exchange(backlog_, {}));
   delay_timer_.Cancel();
   if (queue_.empty()) delay_end_time_ = TimePoint::max();
 }

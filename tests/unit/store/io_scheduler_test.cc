@@ -155,7 +155,7 @@ Duration MeasureCommitDelay(DiskLimits limits, const Function<Duration(int)>& ge
   for (int index = 0; index < 300; ++index) {
     CommitBacklog backlog;
     const TimePoint now = process.loop().Now();
-    backlog.AddRecord(now);
+    backlog.AddRecord(now, 64 * kKiB);
     const Duration delay = std::max(scheduler.GetCommitTime(backlog), now) - now;
     EXPECT_LE(delay, 5ms);
     total_delay += delay;

@@ -10,6 +10,8 @@ namespace stripeflow::store_test {
 struct DiskQuota {
   double mib_per_second = 100;
   double operations_per_second = 1e9;
+  // What each flush adds, as on a virtual disk that is a file in another journaling file system.
+  std::size_t flush_size = 0;
 };
 
 // The timing of a preallocated ext4 file on a device that Linux throttles. It stores nothing.
@@ -18,7 +20,9 @@ class QuotaDisk final : public simulator::SequentialDisk {
   QuotaDisk(EventLoop& loop, DiskQuota quota) : loop_(loop), quota_(quota) {}
 
   void set_quota(DiskQuota quota) { quota_ = quota; }
+  std::uint64_t journal_commit_count() const { return journal_commit_count_; }
 
+  bool HasUnwrittenExtents() const override { return true; }
   void Read(std::uint64_t, std::vector<MutableByteView> buffers, Callback,
             Completion on_done) override {
     Complete(ChargeQuota(1, buffers[0].size()), std::move(on_done));
@@ -42,9 +46,11 @@ class QuotaDisk final : public simulator::SequentialDisk {
 
   // The journal's blocks count against the quota, but do not wait for it.
   void Flush(Completion on_done) override {
+    byte_balance_ -= static_cast<double>(quota_.flush_size);
     if (!std::exchange(needs_journal_, false)) {
       return Complete(ChargeQuota(1, 0), std::move(on_done));
     }
+    ++journal_commit_count_;
     operation_balance_ -= kJournalBlockCount;
     byte_balance_ -= kJournalBlockCount * kBlockSize;
     Complete(loop_.Now() + 200us, std::move(on_done));
@@ -91,6 +97,7 @@ class QuotaDisk final : public simulator::SequentialDisk {
   double byte_balance_ = 0;
   std::uint64_t written_end_ = 0;
   bool needs_journal_ = false;
+  std::uint64_t journal_commit_count_ = 0;
 };
 
 }  // namespace stripeflow::store_test

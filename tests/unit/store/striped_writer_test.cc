@@ -51,11 +51,13 @@ class Server final : LogWriter::Listener {
     return done.Wait();
   }
 
-  std::uint64_t GetWrittenSize() const {
+  StoreStatistics GetStatistics() const {
     StoreStatistics statistics;
     device_.ReportStatistics(statistics);
-    return statistics.written_bytes;
+    return statistics;
   }
+
+  std::uint64_t journal_commit_count() const { return disk_.journal_commit_count(); }
 
   std::uint64_t durable_end = 0;
 
@@ -82,11 +84,13 @@ struct Workload {
   std::uint64_t writer_count = 64;
   std::uint64_t call_size = 47008;
   std::uint64_t total_size = 1 * kGiB;
+  Duration min_network_time = 500us;
 };
 
 struct Outcome {
   double mib_per_second = 0;
   double write_amplification = 0;
+  double mean_commit_size = 0;
 };
 
 // The writers interleave their calls in one file.
@@ -107,17 +111,24 @@ class StripedJob {
     }
     EXPECT_TRUE(simulator_.RunTask(writers.Wait()).ok());
     double written_size = 0;
-    for (const Server& server : servers_) written_size += server.GetWrittenSize();
+    double flush_count = 0;
+    for (const Server& server : servers_) {
+      written_size += server.GetStatistics().written_bytes;
+      flush_count += server.GetStatistics().flush_count;
+    }
     const auto size = static_cast<double>(workload_.total_size);
     return {size / kMiB / std::chrono::duration<double>(loop_.Now() - start).count(),
-            written_size / size};
+            written_size / size, written_size / flush_count};
   }
 
  private:
   Server& GetHome(std::uint64_t offset) { return servers_[offset / kStripeSize % kServerCount]; }
 
   // The time of the messages and wake-ups around a commit.
-  Task<> WaitForNetwork() { return SleepFor(loop_, 500us + 1us * (loop_.GenerateRandom() % 1000)); }
+  Task<> WaitForNetwork() {
+    const Duration min_time = workload_.min_network_time;
+    return SleepFor(loop_, min_time + 1us * (loop_.GenerateRandom() % (2 * min_time / 1us)));
+  }
 
   Task<Status> RunWriter(std::uint64_t rank) {
     const std::uint64_t size = workload_.call_size;
@@ -169,6 +180,27 @@ TEST(StripedWriterTest, SmallCallsLoseLittleWhereBandwidthIsTheLimit) {
   const Outcome outcome = StripedJob({.mib_per_second = 25}, {}).Run();
   EXPECT_GT(outcome.mib_per_second, 175);
   EXPECT_LT(outcome.write_amplification, 1.05);
+}
+
+TEST(StripedWriterTest, CommitsAreLargerWhileTheirOverheadMakesTheDiskStall) {
+  const Outcome outcome =
+      StripedJob({.mib_per_second = 50, .flush_size = 40 * kKiB},
+                 {.writer_count = 500, .total_size = 2 * kGiB, .min_network_time = 12ms})
+          .Run();
+  EXPECT_GT(outcome.mean_commit_size, 300 * kKiB);
+  EXPECT_GT(outcome.mib_per_second, 340);
+}
+
+TEST(StripedWriterTest, TinyCommitsRarelyCommitTheJournal) {
+  simulator::Simulator simulator(1);
+  simulator::Process process(simulator, "host");
+  Server server(process.loop(), kFlash);
+  for (int index = 0; index < 1000; ++index)
+    ASSERT_TRUE(simulator.RunTask(server.Append(5000, 0)).ok());
+  EXPECT_LT(server.journal_commit_count(), 100);
+  // A commit has two blocks, and one of the journal has four.
+  EXPECT_LT(server.GetStatistics().written_bytes / kBlockSize + 4 * server.journal_commit_count(),
+            4500);
 }
 
 TEST(StripedWriterTest, LargeCallsUseTheWholeBandwidth) {

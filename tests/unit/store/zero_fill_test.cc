@@ -57,5 +57,33 @@ TEST(ZeroFillTest, ZerosNeverReplaceACommittedRecord) {
   }
 }
 
+TEST(ZeroFillTest, ZerosAheadOfTinyCommitsNeverReplaceACommittedRecord) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    SimulatedStore server(seed);
+    server.drive.options().has_unwritten_extents = true;
+    std::vector<PutFragment> committed;
+    ASSERT_OK(server.Restart());
+    for (FileId file = 1; file <= 4; ++file) {
+      const std::uint64_t initial_size = server.store->GetStatistics().written_bytes;
+      for (std::uint64_t index = 0; index < 40 + seed; ++index) {
+        const PutFragment chunk = MakeFragment(file, index + 1, {{index * 1000, 1000}});
+        AppendRequest request = MakeRequest(chunk);
+        request.on_commit = [&committed, chunk](const Result<Commit>& commit) {
+          if (commit.ok()) committed.push_back(chunk);
+        };
+        server.simulator.RunFor(1ms);
+        server.store->Append(std::move(request));
+      }
+      EXPECT_GT(server.store->GetStatistics().written_bytes - initial_size,
+                (40 + seed) * kBlockSize * 3 / 2);
+      server.simulator.RunFor(seed * 50us);
+      server.LosePower();
+      ASSERT_OK(server.Restart());
+      EXPECT_OK(server.VerifyAll(committed));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow::store_test
