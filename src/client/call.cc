@@ -17,7 +17,11 @@ constexpr Duration kDeliveryPollInterval = 200ms;
 const Placement& Call::GetPlacement() {
   if (placement_view_ != engine_.meta.cached_view()) {
     placement_view_ = engine_.meta.cached_view();
-    placement_ = Placement(*placement_view_, layout());
+    if (file_->placement_view.lock() != placement_view_) {
+      file_->placement_view = placement_view_;
+      file_->placement = Placement(*placement_view_, layout());
+    }
+    placement_ = file_->placement;
   }
   return placement_;
 }

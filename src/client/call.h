@@ -58,6 +58,9 @@ struct EngineFile {
   std::shared_ptr<ModeTracker> mode_tracker;            // Optional, and shared between threads.
   // Shared by all EngineFiles of one open file.
   std::shared_ptr<FileClock> clock = std::make_shared<FileClock>();
+  // See Call::GetPlacement. An idle file does not keep an old view in memory.
+  Placement placement;
+  std::weak_ptr<const ClusterView> placement_view;
 };
 
 // The state that all calls of one engine share.

@@ -21,14 +21,19 @@ class LoadTable {
     entry.report = report;
     entry.time = clock_.Now();
   }
-  bool IsSlow(ServerId server) const { return GetReport(server).IsSlow(); }
+  // This and IsStalled run for every server of a file, so they read the clock only if it matters.
+  bool IsSlow(ServerId server) const {
+    const auto entry = entries_.find(server);
+    return entry != entries_.end() && entry->second.report.IsSlow() && IsCurrent(entry->second);
+  }
   // A server whose disk hangs may keep reporting a low load.
   void MarkStalled(ServerId server) {
     entries_[server].stall_end_time = clock_.Now() + kMaxReportAge;
   }
   bool IsStalled(ServerId server) const {
     const auto entry = entries_.find(server);
-    return entry != entries_.end() && clock_.Now() < entry->second.stall_end_time;
+    return entry != entries_.end() && entry->second.stall_end_time != TimePoint() &&
+           clock_.Now() < entry->second.stall_end_time;
   }
   void ClearStall(ServerId server) { entries_[server].stall_end_time = {}; }
   Duration GetQueueDelay(ServerId server) const { return GetReport(server).queue_delay_us * 1us; }
@@ -70,11 +75,11 @@ class LoadTable {
     TimePoint stall_end_time;
   };
 
+  bool IsCurrent(const Entry& entry) const { return clock_.Now() - entry.time <= kMaxReportAge; }
   LoadReport GetReport(ServerId server) const {
     const auto entry = entries_.find(server);
-    const bool is_current =
-        entry != entries_.end() && clock_.Now() - entry->second.time <= kMaxReportAge;
-    return is_current ? entry->second.report : LoadReport();
+    return entry != entries_.end() && IsCurrent(entry->second) ? entry->second.report
+                                                               : LoadReport();
   }
 
   const Clock& clock_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <unordered_map>
 
 #include "client/connections/load_table.h"
 #include "client/connections/reachability_check.h"
@@ -60,7 +60,7 @@ class ServerPool {
   LoadTable read_loads_;
   ReadWindowSelector read_windows_;
   std::optional<Duration> commit_latency_;  // A moving average.
-  std::map<ServerId, ServerLink> links_;
+  std::unordered_map<ServerId, ServerLink> links_;
   ReachabilityCheck reachability_{*this, meta_};
   bool is_refresh_requested_ = false;
   TaskScope refreshes_;

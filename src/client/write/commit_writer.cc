@@ -59,15 +59,20 @@ bool CommitWriter::ChooseTargets() {
   request_.domain_revision = call_.GetPlacement().revision();
   std::vector<ServerId> candidates = selector_.ListPreferred({});
   std::size_t missing_count = view.settings.GetCommitDomainCount();
+  std::vector<DomainId> occupied_domains;
+  const auto is_occupied = [&](ServerId server) {
+    return std::ranges::count(occupied_domains, domains.GetDomain(server)) != 0;
+  };
   const auto occupy_domain = [&](ServerId server) {
     if (view.FindServer(server) == nullptr) request_.domain_revision = -1;
-    const DomainId domain = domains.GetDomain(server);
-    std::erase_if(candidates, [&](ServerId other) { return domains.GetDomain(other) == domain; });
+    occupied_domains.push_back(domains.GetDomain(server));
     --missing_count;
   };
   // A server needs no copy of its own position.
-  if (request_.marks.empty() && request_.positions.size() == 1)
+  if (request_.marks.empty() && request_.positions.size() == 1) {
     occupy_domain(request_.positions[0].server);
+    std::erase_if(candidates, is_occupied);
+  }
   targets_.clear();
   const Layout& layout = call_.layout();
   auto first = candidates.end();
@@ -78,8 +83,9 @@ bool CommitWriter::ChooseTargets() {
   if (first == candidates.end())
     first = std::ranges::find(candidates, ChooseServer(call_, candidates));
   std::rotate(candidates.begin(), first, candidates.end());
-  while (missing_count > 0 && !candidates.empty())
-    occupy_domain(targets_.emplace_back(candidates.front()));
+  for (const ServerId server : candidates) {
+    if (missing_count > 0 && !is_occupied(server)) occupy_domain(targets_.emplace_back(server));
+  }
   return missing_count == 0;
 }
 
