@@ -67,8 +67,10 @@ void Call::RecordFailover(const Status& error) {
 }
 
 TimePoint Call::GetPollTime() const {
-  return progress_time_ != nullptr ? std::min(deadline_, loop().Now() + kDeliveryPollInterval)
-                                   : deadline_;
+  if (progress_time_ == nullptr) return deadline_;
+  // Concurrent calls round to the same times, so that they wake their thread only once.
+  const TimePoint time = loop().Now() + kDeliveryPollInterval;
+  return std::min(deadline_, time - time.time_since_epoch() % (kDeliveryPollInterval / 4));
 }
 
 void Call::PollDeliveries() {

@@ -24,6 +24,11 @@ constexpr Duration kShutdownTimeout = 10s;
 constexpr Duration kFailureMarkerTimeout = 2s;
 constexpr Duration kCloseSessionTimeout = 2s;
 
+// All waiting requests poll at the same times, so that they wake their thread only once.
+TimePoint GetNextPollTime(TimePoint now) {
+  return now + kInterruptPollInterval - now.time_since_epoch() % kInterruptPollInterval;
+}
+
 }  // namespace
 
 Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoop> loop)
@@ -108,7 +113,7 @@ Task<Status> Shard::WaitUnlessInterrupted(Request& request, Task<Status> task) {
   const TimePoint start_time = loop_->Now();
   RunningTask<Status> running_task(*loop_, std::move(task));
   while (true) {
-    const bool is_done = co_await running_task.WaitUntil(loop_->Now() + kInterruptPollInterval);
+    const bool is_done = co_await running_task.WaitUntil(GetNextPollTime(loop_->Now()));
     if (is_done) co_return running_task.TakeResult();
     TimePoint progress_time = std::max(start_time, request.progress_time());
     // Most calls on a file first wait for its buffered writes.
