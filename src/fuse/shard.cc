@@ -21,7 +21,6 @@ constexpr Duration kMaintenanceInterval = 10s;
 // A thread may wait for a page that waits for a server, so each file has its own limit instead.
 constexpr std::size_t kMaxExecutorThreadCount = SIZE_MAX;
 constexpr Duration kShutdownTimeout = 10s;
-constexpr Duration kFailureMarkerTimeout = 2s;
 constexpr Duration kCloseSessionTimeout = 2s;
 
 // All waiting requests poll at the same times, so that they wake their thread only once.
@@ -79,13 +78,19 @@ Promise<Status> Shard::RunDetached(Task<Status> task) {
 }
 
 void Shard::Serve(Request request, BoundOperation operation) {
-  if (is_stopping_) return ReportCancelledRequest(*this, request);
+  if (is_stopping_) return CancelRequest(request);
   requests_.Spawn(RunRequest(std::move(request), std::move(operation)));
+}
+
+void Shard::CancelRequest(Request& request) {
+  ReportCancelledRequest(*this, request);
+  if (request.is_pending() && request.io_call() && request.io_call()->kind == IoCallKind::kClose)
+    cancelled_closes_.push_back(std::move(request));
 }
 
 Task<> Shard::RunRequest(Request request, BoundOperation operation) {
   const ScopeExit report_cancellation([&] {
-    if (is_stopping_) ReportCancelledRequest(*this, request);
+    if (is_stopping_) CancelRequest(request);
   });
   const JobWait job_wait(*this, request);
   // An open repeats this, and fails if it cannot connect.
@@ -173,10 +178,11 @@ Task<Status> Shard::Shutdown() {
   if (!flush.is_done()) {
     spdlog::error("stopping before all open files were flushed");
     DiscardBufferedWrites();
-    const TimePoint marker_deadline = loop_->Now() + kFailureMarkerTimeout;
-    while (FailureMarker::HasPendingFailures() && loop_->Now() < marker_deadline)
-      co_await SleepFor(*loop_, 1ms);
   }
+  const TimePoint marker_deadline = link_.GetDeadline();
+  while (FailureMarker::HasPendingFailures() && loop_->Now() < marker_deadline)
+    co_await SleepFor(*loop_, 1ms);
+  cancelled_closes_.clear();
   if (this == &mount_.GetNamespaceShard()) co_await UnregisterMount(*this);
   co_return co_await link_.session().Close(loop_->Now() + kCloseSessionTimeout);
 }

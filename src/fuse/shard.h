@@ -3,6 +3,7 @@
 #include <memory>
 #include <thread>
 #include <tuple>
+#include <vector>
 
 #include "base/thread_pool.h"
 #include "fuse/access/record_check.h"
@@ -76,6 +77,7 @@ class Shard {
   using BoundOperation = Function<Task<Status>(Request&)>;
 
   void Serve(Request request, BoundOperation operation);
+  void CancelRequest(Request& request);
   Task<> RunRequest(Request request, BoundOperation operation);
   Task<Status> WaitUnlessInterrupted(Request& request, Task<Status> task);
   Task<> MonitorOpenFiles();
@@ -98,6 +100,8 @@ class Shard {
   PreparedOpens prepared_opens_{*loop_};
   ReleaseScheduler releases_{*loop_};
   bool is_stopping_ = false;
+  // They fail only once each buffered write is durable or its file is marked (I33).
+  std::vector<Request> cancelled_closes_;
   TaskScope periodic_tasks_;
   TaskScope detached_tasks_;
   TaskScope requests_;

@@ -131,5 +131,50 @@ TEST_F(KilledMountTest, ACloseInProgressReturnsOnlyOnceTheFileIsMarked) {
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
 }
 
+class StoppedMountTest : public WriteBehindFixture {
+ protected:
+  // Returns a process whose close of "partial" waits for `parity_server_`.
+  std::unique_ptr<ChildProcess> StartStalledClose() {
+    WriteWholeFile(GetSecondPath("state"), "old");
+    OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
+    parity_server_ = FindParityServer("partial");
+    const std::string marker = cluster().GetScratchPath("written");
+    auto writer = std::make_unique<ChildProcess>([&] {
+      FileDescriptor file = OpenFile(GetPath("partial"), O_WRONLY);
+      cluster().Pause(parity_server_);
+      WriteAt(file, 0, "new");
+      WriteWholeFile(marker, "");
+      return GetErrno(::close(file.Release()));
+    });
+    EXPECT_TRUE(WaitUntil([&] { return ::unlink(marker.c_str()) == 0; }));
+    EXPECT_EQ(writer->Wait(300ms), -1);
+    return writer;
+  }
+
+  ProcessName parity_server_;
+};
+
+TEST_F(StoppedMountTest, ACloseInProgressKeepsItsWrites) {
+  const auto writer = StartStalledClose();
+  first_mount().RequestStop();
+  EXPECT_EQ(writer->Wait(300ms), -1);
+  cluster().Resume(parity_server_);
+  EXPECT_GE(writer->Wait(), 0);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("state")), "new");
+}
+
+TEST_F(StoppedMountTest, TheFileIsMarkedAfterAnOutageThatOutlastsTheFlush) {
+  const auto writer = StartStalledClose();
+  cluster().Pause(Meta(0));
+  first_mount().RequestStop();
+  // The mount gives the writes up after 10 s.
+  EXPECT_EQ(writer->Wait(17s), -1);
+  cluster().Resume(Meta(0));
+  cluster().Resume(parity_server_);
+  EXPECT_GT(writer->Wait(), 0);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
+}
+
 }  // namespace
 }  // namespace stripeflow::test

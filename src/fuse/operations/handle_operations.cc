@@ -139,7 +139,7 @@ Task<Status> DrainForClose(Shard& shard, Request& request, const Handle& handle)
   };
   bool is_drained = false;
   const ScopeExit discard_unless_drained([&] {
-    if (is_drained) return;
+    if (is_drained || shard.is_stopping()) return;  // The shutdown flushes the buffer.
     const std::uint64_t failure_count = buffer.failure_count();
     buffer.Discard(is_own);
     if (buffer.failure_count() != failure_count) request.RecordDroppedWrites();

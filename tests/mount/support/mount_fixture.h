@@ -31,6 +31,7 @@ class TestMount {
   void Pause();
   void Resume() { process_->SendSignal(SIGCONT); }
   void Kill();
+  void RequestStop() { process_->SendSignal(SIGTERM); }
 
  private:
   TemporaryDirectory directory_;
