@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "api/client_state.h"
 #include "base/scope_exit.h"
 #include "client/extent_list.h"
@@ -36,24 +38,24 @@ Operation StartQuery(const OpenFileState& state, const CallOptions& options,
 }
 
 // Starts `modify(thread, file, deadline)`, whose success is reported as `byte_count`. It changes at
-// most the bytes of `span`.
+// most the bytes of `extents`.
 template <typename Modify>
 Operation StartModification(const OpenFileState& state, const CallOptions& options,
-                            CompletionHandler on_done, std::uint64_t byte_count, Extent span,
-                            Modify modify) {
+                            CompletionHandler on_done, std::uint64_t byte_count,
+                            internal::ModifiedExtents extents, Modify modify) {
   if (!state.can_write) {
     return state.client->Start([id = state.id](IoThread&) { return RejectReadOnly(id); },
                                std::move(on_done));
   }
   return state.client->Start(
       [file = state.file, follower = state.follower, deadline = state.client->GetDeadline(options),
-       byte_count, span, modify = std::move(modify)](IoThread& thread) {
+       byte_count, extents = std::move(extents), modify = std::move(modify)](IoThread& thread) {
         const auto call = [&](EngineFilePtr current) {
           return internal::ReturnOnSuccess(modify(thread, std::move(current), deadline),
                                            byte_count);
         };
         return RunTransfer(thread, byte_count,
-                           follower->RunModification(thread, file, deadline, span, call));
+                           follower->RunModification(thread, file, deadline, extents, call));
       },
       std::move(on_done), state.id);
 }
@@ -135,9 +137,14 @@ Status File::Extend(std::uint64_t size, const CallOptions& options) const {
 Operation File::WriteAsync(std::vector<WriteExtent> extents, const CallOptions& options,
                            CompletionHandler on_done) const {
   const std::uint64_t byte_count = client::GetTotalSize(extents);
-  const Extent span = client::GetWriteSpan(extents);
+  internal::ModifiedExtents modified;
+  modified.reserve(extents.size());
+  for (const WriteExtent& extent : extents) {
+    if (!extent.data.empty()) modified.push_back({extent.offset, extent.data.size()});
+  }
+  std::ranges::sort(modified, {}, &Extent::offset);
   return StartModification(
-      *state_, options, std::move(on_done), byte_count, span,
+      *state_, options, std::move(on_done), byte_count, std::move(modified),
       [extents = std::move(extents)](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
         return thread.engine().Write(std::move(file), extents, deadline);
       });
@@ -162,7 +169,7 @@ Operation File::GetSizeAsync(const CallOptions& options, CompletionHandler on_do
 
 Operation File::TruncateAsync(std::uint64_t size, const CallOptions& options,
                               CompletionHandler on_done) const {
-  return StartModification(*state_, options, std::move(on_done), 0, {0, kMaxFileSize},
+  return StartModification(*state_, options, std::move(on_done), 0, {{0, kMaxFileSize}},
                            [size](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
                              return thread.engine().Truncate(std::move(file), size, deadline);
                            });

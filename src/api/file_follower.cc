@@ -57,11 +57,12 @@ Task<FileFollower::Outcome> FileFollower::RunQuery(IoThread& thread, EngineFileP
 }
 
 Task<FileFollower::Outcome> FileFollower::RunModification(IoThread& thread, EngineFilePtr opened,
-                                                          TimePoint deadline, Extent span,
-                                                          FileCall call) {
+                                                          TimePoint deadline,
+                                                          ModifiedExtents extents, FileCall call) {
   ModificationLog& log = thread.modifications();
   const std::uint64_t sequence = log.BeginModification();
-  const auto own = modifications_.emplace(sequence, Modification{span}).first;
+  const auto own = modifications_.emplace(sequence, Modification{std::move(extents)}).first;
+  const ModifiedExtents& own_extents = own->second.extents;
   const ScopeExit end_modification([&] {
     log.EndModification(sequence);
     modifications_.erase(own);
@@ -72,7 +73,8 @@ Task<FileFollower::Outcome> FileFollower::RunModification(IoThread& thread, Engi
     co_await modification_ended_.Wait();
   last_started_sequence_ = sequence;
   EngineFilePtr file = GetCurrentFile(opened);
-  if (!log.TryRecordAttempt(sequence, file->handle.id, span)) co_return MakeOvertakenError(opened);
+  if (!log.TryRecordAttempt(sequence, file->handle.id, own_extents))
+    co_return MakeOvertakenError(opened);
   Task<Outcome> first_attempt = call(file);
   first_attempt.Start();
   permit.reset();
@@ -83,14 +85,12 @@ Task<FileFollower::Outcome> FileFollower::RunModification(IoThread& thread, Engi
     co_await WaitForModifications(sequence - 1);
     if (own->second.is_overtaken) co_return outcome;
     file = GetCurrentFile(opened);
-    if (!log.TryRecordAttempt(sequence, file->handle.id, span))
+    if (!log.TryRecordAttempt(sequence, file->handle.id, own_extents))
       co_return MakeOvertakenError(opened);
     outcome = co_await call(file);
   }
-  for (auto earlier = modifications_.begin(); earlier != own; ++earlier) {
-    const Extent other = earlier->second.span;
-    earlier->second.is_overtaken |= other.offset < span.end() && span.offset < other.end();
-  }
+  for (auto earlier = modifications_.begin(); earlier != own; ++earlier)
+    earlier->second.is_overtaken |= DoExtentsOverlap(earlier->second.extents, own_extents);
   co_return outcome;
 }
 

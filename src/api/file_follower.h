@@ -19,13 +19,13 @@ class FileFollower {
 
   // `opened` is the file that the caller has opened, with its fence.
   Task<Outcome> RunQuery(IoThread& thread, EngineFilePtr opened, TimePoint deadline, FileCall call);
-  // The same for a call that changes at most the bytes of `span`.
+  // The same for a call that changes at most the bytes of `extents`.
   Task<Outcome> RunModification(IoThread& thread, EngineFilePtr opened, TimePoint deadline,
-                                Extent span, FileCall call);
+                                ModifiedExtents extents, FileCall call);
 
  private:
   struct Modification {
-    Extent span;
+    ModifiedExtents extents;
     // A later one of the same bytes has succeeded, which a repetition would undo.
     bool is_overtaken = false;
   };

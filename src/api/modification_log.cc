@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/data_messages.h"
+
 namespace stripeflow::internal {
 namespace {
 
@@ -9,6 +11,15 @@ namespace {
 constexpr std::size_t kMaxAttemptCount = 1024;
 
 }  // namespace
+
+bool DoExtentsOverlap(const ModifiedExtents& left, const ModifiedExtents& right) {
+  auto other = right.begin();
+  for (const Extent& extent : left) {
+    while (other != right.end() && other->end() <= extent.offset) ++other;
+    if (other != right.end() && other->offset < extent.end()) return true;
+  }
+  return false;
+}
 
 std::uint64_t ModificationLog::BeginModification() {
   unfinished_sequences_.insert(unfinished_sequences_.end(), ++last_sequence_);
@@ -23,27 +34,28 @@ void ModificationLog::EndModification(std::uint64_t sequence) {
   retained_file_count_ = attempts_.size();
 }
 
-bool ModificationLog::TryRecordAttempt(std::uint64_t sequence, FileId file, Extent span) {
+bool ModificationLog::TryRecordAttempt(std::uint64_t sequence, FileId file,
+                                       const ModifiedExtents& extents) {
   const auto is_later_overlap = [&](const Attempt& other) {
-    return other.sequence > sequence && other.span.offset < span.end() &&
-           span.offset < other.span.end();
+    return other.sequence > sequence && DoExtentsOverlap(other.extents, extents);
   };
   if (sequence != last_sequence_) {
     const auto found = attempts_.find(file);
     if (found != attempts_.end() && std::ranges::any_of(found->second, is_later_overlap))
       return false;
   }
-  if (sequence == *unfinished_sequences_.begin()) return true;
+  if (extents.empty() || sequence == *unfinished_sequences_.begin()) return true;
   std::deque<Attempt>& attempts = attempts_[file];
   RemoveOldAttempts(attempts);
-  attempts.push_back({sequence, span});
+  attempts.push_back({sequence, extents});
   if (attempts.size() <= kMaxAttemptCount) return true;
-  const Attempt first = attempts.front();
+  const Attempt first = std::move(attempts.front());
   attempts.pop_front();
   Attempt& second = attempts.front();
-  const std::uint64_t offset = std::min(first.span.offset, second.span.offset);
-  second = {std::max(first.sequence, second.sequence),
-            {offset, std::max(first.span.end(), second.span.end()) - offset}};
+  Extent span;
+  for (const Extent& extent : first.extents) span = GetSpanningExtent(span, extent);
+  for (const Extent& extent : second.extents) span = GetSpanningExtent(span, extent);
+  second = {std::max(first.sequence, second.sequence), {span}};
   return true;
 }
 

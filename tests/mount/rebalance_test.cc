@@ -124,6 +124,21 @@ TEST_F(RebalanceTest, AWriteOfAnOldHandleReplacesNoLaterWriteOfANewOne) {
   EXPECT_TRUE(IsOk(first.Write(0, AsBytes("4"))));
 }
 
+TEST_F(RebalanceTest, InterleavedWritesOfAnOldAndANewHandleBothSucceed) {
+  const auto client = cluster().Connect();
+  const File old = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
+  ASSERT_TRUE(IsOk(old.Write(0, AsBytes("0000"))));
+  ASSERT_TRUE(IsOk(MoveFile([] {})));
+  const File current = GetValue(client.Open("/file", {.can_write = true}));
+  cluster().Pause(Meta(0));
+  const Operation first = old.WriteAsync({{2, AsBytes("3")}, {0, AsBytes("1")}});
+  const Operation second = current.WriteAsync({{1, AsBytes("2")}, {3, AsBytes("4")}});
+  cluster().Resume(Meta(0));
+  EXPECT_TRUE(IsOk(first.Wait().status()));
+  EXPECT_TRUE(IsOk(second.Wait().status()));
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "1234");
+}
+
 TEST_F(RebalanceTest, AMovedFileIsNotReportedAsDeletedWhileItsCopyCannotBeFound) {
   const File handle =
       GetValue(cluster().Connect().Open("/file", {.can_write = true, .creates = true}));
