@@ -86,6 +86,21 @@ TEST_P(AsyncIoTest, OverlappingWritesOfAThreadApplyInOrder) {
   }
 }
 
+// The preload library passes the pwrite in an ioctl.
+TEST_P(AsyncIoTest, APwriteFollowsAnOverlappingWriteOfItsThread) {
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  const std::string earlier(kMiB, 'a');
+  const std::string later(kMiB / 4, 'b');
+  WriteAt(file, 0, earlier);
+  CallQueue queue(GetParam());
+  for (int round = 0; round < 200; ++round) {
+    queue.SubmitWrite(file, 0, earlier);
+    WriteAt(file, 0, later);
+    ASSERT_EQ(queue.WaitForResult(), earlier.size());
+    ASSERT_TRUE(ReadAt(file, 0, later.size()) == later) << "round=" << round;
+  }
+}
+
 // The preload library's write raises the inode's size without the inode's lock.
 TEST_P(AsyncIoTest, AWriterWithAFileSizeLimitOverwritesTheStartOfItsLastWrite) {
   ChildProcess writer([&] {

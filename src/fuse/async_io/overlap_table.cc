@@ -23,11 +23,14 @@ OverlapTable::Entry::~Entry() {
   if (list_->second.empty()) table_.lists_.erase(list_);
 }
 
-Task<> OverlapTable::Entry::WaitForPredecessors(EventLoop& loop, Extent extent) {
+Task<Status> OverlapTable::Entry::WaitForPredecessors(EventLoop& loop, Extent extent,
+                                                      TimePoint deadline) {
   while (true) {
     const std::shared_ptr<Condition> ended = WatchPredecessor(loop, extent);
-    if (!ended) co_return;
-    co_await ended->Wait();
+    if (!ended) co_return Status();
+    if (loop.Now() >= deadline)
+      co_return MakeError(ETIMEDOUT, "an earlier write overlaps offset={}", extent.offset);
+    co_await ended->WaitUntil(deadline);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/async.h"
+#include "base/result.h"
 #include "protocol/layout.h"
 
 namespace stripeflow::mount {
@@ -34,7 +35,7 @@ class OverlapTable {
     ~Entry();
 
     // Returns when no earlier entry of the thread and file overlaps `extent`.
-    Task<> WaitForPredecessors(EventLoop& loop, Extent extent);
+    Task<Status> WaitForPredecessors(EventLoop& loop, Extent extent, TimePoint deadline);
 
    private:
     // Returns null if there is none. Otherwise the result is notified after its end.

@@ -46,8 +46,9 @@ void DispatchBarrier::OrderRequest(std::size_t reader_index, const fuse_in_heade
   if (request.opcode == FUSE_INTERRUPT || request.opcode == FUSE_NOTIFY_REPLY) return;
   const std::uint64_t id = request.unique;
   RecordRequestId(id);
-  if (request.opcode != FUSE_WRITE) return;
-  reader.write_id = id;
+  if (request.opcode != FUSE_WRITE && request.opcode != FUSE_IOCTL) return;
+  // An ioctl may be the preload library's write. Its thread sends nothing before the reply.
+  if (request.opcode == FUSE_WRITE) reader.write_id = id;
   const auto has_earlier_ids = [&] { return missing_ids_.empty() || *missing_ids_.begin() > id; };
   if (!state_changed_.wait_for(lock, kMissingRequestTimeout, has_earlier_ids)) {
     WaitForCopies(lock);

@@ -29,8 +29,8 @@ class DispatchBarrier {
   // call EndRead first.
   void WaitForReaders() const;
 
-  // A reader calls it as soon as it has read a request. For a write, it blocks until the writes
-  // with lower ids have been passed on.
+  // A reader calls it as soon as it has read a request. For a write or ioctl, it blocks until the
+  // writes with lower ids have been passed on.
   void OrderRequest(std::size_t reader_index, const fuse_in_header& request);
 
  private:

@@ -120,6 +120,12 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
   Handle& handle = shard.files().GetHandle(transfer.handle_id);
   FileNode& node = *handle.node;
   const Extent extent = transfer.extent();
+  if (AsyncIo* const async_io = shard.mount().async_io()) {
+    // The thread waits for this call, so no later write needs the entry.
+    OverlapTable::Entry entry(async_io->overlaps, node.id, request.caller().pid, extent);
+    SF_CO_RETURN_IF_ERROR(
+        co_await entry.WaitForPredecessors(shard.loop(), extent, shard.link().GetDeadline()));
+  }
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
   Result<QuotaReservation> charge = co_await ChargeSize(shard, node, extent.end());
   // The kernel's requests then write the part that fits.

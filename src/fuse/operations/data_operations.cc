@@ -273,8 +273,11 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   }
   co_await StageCall(shard, request, *handle.node, call,
                      !call.MayBeAppend() && !call.ring_guard && !MayBuffer(handle, call));
-  if (call.overlap_entry)
-    co_await call.overlap_entry->WaitForPredecessors(shard.loop(), {call.offset, call.data.size()});
+  if (call.overlap_entry) {
+    const Status status = co_await call.overlap_entry->WaitForPredecessors(
+        shard.loop(), {call.offset, call.data.size()}, shard.link().GetDeadline());
+    if (!status.ok()) co_return co_await FinishWrite(shard, request, std::move(call), status);
+  }
   Result<bool> is_written = Status(EINTR, "interrupted");
   {
     const ScopeExit record_result([&] { RecordAppendResult(handle, call, is_written.status()); });
