@@ -1,5 +1,6 @@
 #include "fuse/access/directory_permissions.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "fuse/names/namespace_hints.h"
@@ -22,6 +23,7 @@ void DirectoryPermissions::PrepareReply(FileInfo& info, TimePoint now) {
   if (info.permission_version >= newest.version) newest = Permissions::FromFile(info);
   if (std::exchange(entry.change_time_ns, info.change_time_ns) != info.change_time_ns)
     entry.other_time_expiry = entry.expiry;
+  entry.max_change_time_ns = std::max(entry.max_change_time_ns, info.change_time_ns);
   entry.expiry = now + kReplyLifetime;
   info.mode = newest.mode;
   info.uid = newest.uid;
@@ -67,6 +69,12 @@ bool DirectoryPermissions::MayHideTimes(const FileInfo& info, TimePoint now) {
   return info.permission_version == entry.permissions.version &&
          now <
              (info.change_time_ns == entry.change_time_ns ? entry.other_time_expiry : entry.expiry);
+}
+
+bool DirectoryPermissions::HasNewerTimes(const FileInfo& info) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find(info.id);
+  return found != entries_.end() && found->second.max_change_time_ns > info.change_time_ns;
 }
 
 void DirectoryPermissions::RemoveExpired(TimePoint now) {

@@ -30,6 +30,8 @@ class DirectoryPermissions {
   bool TakeHiddenChange(FileId id, TimePoint now);
   // Whether a recent reply had the permissions of `info`, but other times.
   bool MayHideTimes(const FileInfo& info, TimePoint now);
+  // Whether a recent reply had a later change time than `info`.
+  bool HasNewerTimes(const FileInfo& info);
   // Forgets the directories whose replies the kernel has had time to process.
   void RemoveExpired(TimePoint now);
 
@@ -41,6 +43,7 @@ class DirectoryPermissions {
     TimePoint min_lookup_time = TimePoint::min();
     std::int64_t change_time_ns = 0;                 // Of the latest reply.
     TimePoint other_time_expiry = TimePoint::min();  // Of the replies with another one.
+    std::int64_t max_change_time_ns = 0;
   };
 
   std::mutex mutex_;

@@ -6,8 +6,6 @@
 namespace stripeflow::mount {
 namespace {
 
-// How long a thread may take to process its reply.
-constexpr Duration kReplyLifetime = 1s;
 // It frees the walks that the kernel has not finished.
 constexpr Duration kWalkLifetime = 60s;
 
@@ -130,24 +128,6 @@ bool PathWalks::MayContinue(const PathWalk& walk, const PathReference& path, Tim
          (now < walk.reply_time + kMaxAttributeAge || !walk.GetNextResult().ok());
 }
 
-void PathWalks::RecordDelayedReply(const FileInfo& directory, TimePoint now) {
-  const std::scoped_lock lock(mutex_);
-  DelayedReply& reply = delayed_replies_[directory.id];
-  if (now >= reply.expiry || directory.permission_version > reply.permission_version)
-    reply = {directory.permission_version, directory.change_time_ns};
-  reply.min_change_time_ns = std::min(reply.min_change_time_ns, directory.change_time_ns);
-  reply.expiry = now + kReplyLifetime;
-}
-
-// DirectoryPermissions handles a change of the permissions.
-bool PathWalks::MayHideTimes(const FileInfo& directory, TimePoint now) const {
-  const std::scoped_lock lock(mutex_);
-  const auto found = delayed_replies_.find(directory.id);
-  return found != delayed_replies_.end() && now < found->second.expiry &&
-         found->second.permission_version == directory.permission_version &&
-         found->second.min_change_time_ns < directory.change_time_ns;
-}
-
 void PathWalks::RemoveExpired(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(walks_, [now](const auto& entry) {
@@ -155,7 +135,6 @@ void PathWalks::RemoveExpired(TimePoint now) {
     if (age < kMaxAttributeAge) return false;
     return age >= kWalkLifetime || !entry.second->GetNextPath();
   });
-  std::erase_if(delayed_replies_, [now](const auto& entry) { return now >= entry.second.expiry; });
 }
 
 }  // namespace stripeflow::mount

@@ -62,21 +62,9 @@ class PathWalks {
   // Whether the next result of `walk` may answer a lookup of `path` in the same system call.
   bool MayContinue(const PathWalk& walk, const PathReference& path, TimePoint now) const;
 
-  // The kernel discards the attributes in a reply if it has applied another one since the request.
-  // Call the first for each reply from an earlier lookup's result. The second returns whether such
-  // a reply could thus hide the times of `directory`.
-  void RecordDelayedReply(const FileInfo& directory, TimePoint now);
-  bool MayHideTimes(const FileInfo& directory, TimePoint now) const;
-
   void RemoveExpired(TimePoint now);
 
  private:
-  struct DelayedReply {
-    std::uint64_t permission_version = 0;
-    std::int64_t min_change_time_ns = 0;
-    TimePoint expiry = TimePoint::min();
-  };
-
   static constexpr std::size_t kBucketCount = 32749;
 
   static std::size_t GetBucketIndex(const PathReference& path);
@@ -87,7 +75,6 @@ class PathWalks {
   std::uint64_t change_count_ = 0;
   // `change_count_` after the last change of any path in the bucket.
   std::vector<std::uint64_t> last_changes_ = std::vector<std::uint64_t>(kBucketCount);
-  std::unordered_map<FileId, DelayedReply> delayed_replies_;
 };
 
 }  // namespace stripeflow::mount

@@ -72,7 +72,6 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info,
   mount.directories().PrepareReply(info, now);
   const bool has_changed = previous && previous->version != info.permission_version;
   if (mount.directories().TakeHiddenChange(info.id, now) ||
-      (!origin.has_further_name && mount.hints().walks().MayHideTimes(info, now)) ||
       (has_changed && ShouldDropAcl(*previous, Permissions::FromFile(info)))) {
     // This also expires the attributes, so the permission check asks for them again.
     KernelInode(mount.connection(), info.id).DiscardPendingReplies();
@@ -83,7 +82,8 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info,
   if (origin.attribute_expiry) {
     const std::chrono::duration<double> timeout = *origin.attribute_expiry - now;
     entry.attr_timeout = std::clamp(timeout.count(), 0.0, entry.attr_timeout);
-    if (entry.attr_timeout != 0) mount.hints().walks().RecordDelayedReply(info, now);
+    // They would replace those that another thread's stat is about to use.
+    if (mount.directories().HasNewerTimes(info)) entry.attr_timeout = 0;
   }
   ProtectLinkCount(shard, request, info, entry);
   request.Reply(fuse_reply_entry, &entry);

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "fuse/access/directory_permissions.h"
+
 namespace stripeflow::mount {
 namespace {
 
@@ -72,14 +74,15 @@ TEST(PathWalkTest, OnlyAnAbsentNameOutlastsALongWait) {
   EXPECT_FALSE(walks.MayContinue(MakeWalk({kDirectory, {.id = 3}}), next, now));
 }
 
-TEST(PathWalkTest, ADelayedReplyMayHideOnlyNewerTimes) {
-  PathWalks walks;
-  FileInfo directory = kDirectory;
-  walks.RecordDelayedReply(directory, kStart);
-  EXPECT_FALSE(walks.MayHideTimes(directory, kStart));
-  ++directory.change_time_ns;
-  walks.RecordDelayedReply(directory, kStart);
-  EXPECT_TRUE(walks.MayHideTimes(directory, kStart));
+TEST(PathWalkTest, ADelayedReplyIsKnownToHaveOlderTimes) {
+  DirectoryPermissions directories;
+  FileInfo older = kDirectory;
+  FileInfo newer = kDirectory;
+  ++newer.change_time_ns;
+  directories.PrepareReply(newer, kStart);
+  directories.PrepareReply(older, kStart);
+  EXPECT_TRUE(directories.HasNewerTimes(older));
+  EXPECT_FALSE(directories.HasNewerTimes(newer));
 }
 
 }  // namespace
