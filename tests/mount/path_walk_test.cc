@@ -1,5 +1,7 @@
 // A path costs one call of the metadata service, or none under its lease, and is never outdated.
 
+#include <sys/syscall.h>
+
 #include <filesystem>
 #include <thread>
 
@@ -11,6 +13,12 @@ namespace stripeflow::test {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The mount compares all six arguments, of which a wrapper leaves the unused ones undefined.
+[[gnu::noinline]] int CallWithAllRegisters(long number, long base, const char* path, long third = 0,
+                                           const char* fourth = nullptr) {
+  return GetErrno(::syscall(number, base, path, third, fourth, 0L, 0L));
+}
 
 class PathWalkTest : public MountFixture {
  protected:
@@ -55,8 +63,8 @@ TEST_F(PathWalkTest, ACreateAndARenameMakeFewLookupsAtAnyDepth) {
       fs::rename(path + ".tmp", path);
     }
   });
-  // Each of the three walks may also ask for the root directory. The kernel sends 18 lookups.
-  EXPECT_LE(lookup_count, 7 * kFileCount);
+  // The kernel sends 18 lookups, and asks for the root directory up to three times.
+  EXPECT_LE(lookup_count, 5 * kFileCount);
 }
 
 TEST_F(PathWalkTest, AMkdirInASharedDirectoryMakesNoLookupUnderItsLock) {
@@ -91,9 +99,9 @@ TEST_F(PathWalkTest, ALeasedNameShowsEachChangeAtOnce) {
 TEST_F(PathWalkTest, AnIdenticalCallSeesTheChangeOfAnyComponent) {
   const std::string path = GetPath("a/b/c/d/e");
   for (const std::string name : {"a", "a/b", "a/b/c", "a/b/c/d", "a/b/c/d/e"}) {
-    ASSERT_TRUE(fs::exists(path)) << name;
+    ASSERT_EQ(CallWithAllRegisters(SYS_faccessat, AT_FDCWD, path.c_str()), 0) << name;
     fs::rename(GetSecondPath(name), GetSecondPath(name + ".moved"));
-    ASSERT_FALSE(fs::exists(path)) << name;
+    ASSERT_EQ(CallWithAllRegisters(SYS_faccessat, AT_FDCWD, path.c_str()), ENOENT) << name;
     fs::rename(GetSecondPath(name + ".moved"), GetSecondPath(name));
   }
 }
@@ -114,16 +122,26 @@ TEST_F(PathWalkTest, AnUnfinishedWalkAnswersNoLaterCall) {
   }
 }
 
-TEST_F(PathWalkTest, ARepeatedRelativePathStartsAtItsNewBase) {
-  fs::create_directories(GetPath("x/x"));
-  const FileDescriptor root = OpenFile(first_mount().path(), O_PATH);
-  const FileDescriptor child = OpenFile(GetPath("x"), O_PATH);
-  const FileDescriptor base(::dup(root.get()));
-  const auto check_path = [&] { return GetErrno(::faccessat(base.get(), "x/x", F_OK, 0)); };
-  ASSERT_EQ(check_path(), 0);
-  fs::create_directory(GetSecondPath("x/x/x"));
-  ASSERT_EQ(::dup2(child.get(), base.get()), base.get());
-  EXPECT_EQ(check_path(), 0);
+// The first call passes both directories once, and then fails outside the mount.
+TEST_F(PathWalkTest, AFailedRenameLeavesNoDirectoryToAnIdenticalOne) {
+  const fs::path link = cluster().GetScratchPath("a/b");
+  fs::create_directory(link.parent_path());
+  const std::string source = link / "source";
+  const std::string target = link / "target";
+  const auto rename_through = [&](const std::string& directory) {
+    fs::remove(link);
+    fs::create_symlink(directory, link);
+    return CallWithAllRegisters(SYS_renameat2, AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str());
+  };
+  WriteWholeFile(GetPath("a/b/source"), "old");
+  fs::create_directory(GetSecondPath("a/new"));
+  WriteWholeFile(GetSecondPath("a/new/source"), "new");
+  ASSERT_EQ(rename_through(GetPath("a/b/../../../absent")), ENOENT);
+  fs::rename(GetSecondPath("a/b"), GetSecondPath("a/old"));
+  fs::rename(GetSecondPath("a/new"), GetSecondPath("a/b"));
+  ASSERT_EQ(rename_through(GetPath("a/b")), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("a/b/target")), "new");
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("a/old/source")), "old");
 }
 
 }  // namespace

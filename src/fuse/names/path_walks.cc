@@ -1,6 +1,7 @@
 #include "fuse/names/path_walks.h"
 
 #include <algorithm>
+#include <csignal>
 #include <span>
 
 namespace stripeflow::mount {
@@ -28,8 +29,7 @@ bool MayFetchName(std::string_view name, const Names& names) {
 
 }  // namespace
 
-std::shared_ptr<PathWalk> PathWalk::Plan(PathCall call, const PathReference& first,
-                                         const PathWalk* previous) {
+std::shared_ptr<PathWalk> PathWalk::Plan(PathCall call, const PathReference& first) {
   auto walk =
       std::make_shared<PathWalk>(PathWalk{.call = std::move(call), .request = {first.base}});
   const Names names = SplitPath(walk->call.path);
@@ -40,10 +40,9 @@ std::shared_ptr<PathWalk> PathWalk::Plan(PathCall call, const PathReference& fir
   if (const Names target = SplitPath(walk->call.target_path); !target.empty()) {
     end = std::mismatch(names.begin(), names.end() - 1, target.begin(), target.end() - 1).first;
     if (end <= begin) return nullptr;
-    walk->precedes_second_walk =
-        previous == nullptr || !previous->precedes_second_walk || previous->call != walk->call;
-    if (!walk->precedes_second_walk && end == names.end() - 1 && target.size() == names.size()) {
+    if (end == names.end() - 1 && target.size() == names.size()) {
       ++end;
+      walk->source_name = names.back();
       if (MayFetchName(target.back(), target) && target.back() != names.back())
         walk->request.sibling_name = target.back();
     }
@@ -52,6 +51,7 @@ std::shared_ptr<PathWalk> PathWalk::Plan(PathCall call, const PathReference& fir
     if (!MayFetchName(name, names) ||
         walk->request.names.size() == LookupPathRequest::kMaxNameCount) {
       walk->request.sibling_name.clear();
+      walk->source_name.clear();
       break;
     }
     walk->request.names.emplace_back(name);
@@ -67,6 +67,7 @@ void PathWalk::OmitLastNames() {
 std::optional<PathReference> PathWalk::GetNextPath() const {
   const bool is_sibling = answered_count == request.names.size() && !request.sibling_name.empty();
   const std::size_t index = is_sibling ? answered_count - 1 : answered_count;
+  if (index == 0 && is_repeated) return PathReference{request.base, request.names.front()};
   if (index == 0 || index >= request.names.size() || index > reply.files.size() ||
       reply.files[index - 1].type != FileType::kDirectory) {
     return std::nullopt;
@@ -128,12 +129,26 @@ bool PathWalks::MayContinue(const PathWalk& walk, const PathReference& path, Tim
          (now < walk.reply_time + kMaxAttributeAge || !walk.GetNextResult().ok());
 }
 
+void PathWalks::AddRepeatedRename(pid_t thread_id, RepeatedRename rename) {
+  const std::scoped_lock lock(mutex_);
+  repeated_renames_[thread_id] = std::move(rename);
+}
+
+std::optional<PathWalks::RepeatedRename> PathWalks::TakeRepeatedRename(pid_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  auto entry = repeated_renames_.extract(thread_id);
+  return entry.empty() ? std::nullopt : std::optional(std::move(entry.mapped()));
+}
+
 void PathWalks::RemoveExpired(TimePoint now) {
   const std::scoped_lock lock(mutex_);
+  // A stopped thread may continue its call at any time.
+  std::erase_if(repeated_renames_,
+                [](const auto& entry) { return ::kill(entry.first, 0) != 0 && errno == ESRCH; });
   std::erase_if(walks_, [now](const auto& entry) {
     const Duration age = now - entry.second->reply_time;
     if (age < kMaxAttributeAge) return false;
-    return age >= kWalkLifetime || !entry.second->GetNextPath();
+    return age >= kWalkLifetime || (!entry.second->GetNextPath() && !entry.second->is_repeated);
   });
 }
 

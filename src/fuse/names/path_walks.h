@@ -15,12 +15,14 @@ namespace stripeflow::mount {
 // The lookups that a system call will make from one of its directories on, and their results.
 struct PathWalk {
   // Returns the walk of `call` from the lookup of `first` on, or null if that is not in its path.
-  // A rename walks to its directory twice, and only then looks its names up.
-  static std::shared_ptr<PathWalk> Plan(PathCall call, const PathReference& first,
-                                        const PathWalk* previous);
+  static std::shared_ptr<PathWalk> Plan(PathCall call, const PathReference& first);
 
   // Leaves the names in the last directory to other lookups.
   void OmitLastNames();
+  // Whether the kernel has had the answers for all directories of a rename, and no further one.
+  bool IsAtRenameDirectory() const {
+    return !source_name.empty() && answered_count == directory_count;
+  }
   // The lookup that is due, if `reply` answers it.
   std::optional<PathReference> GetNextPath() const;
   // Returns the result of that lookup.
@@ -30,7 +32,9 @@ struct PathWalk {
   LookupPathRequest request;
   // The number of names in the path from `request.names[0]` on, without the last one.
   std::size_t directory_count = 0;
-  bool precedes_second_walk = false;
+  // Set if it has all directories of a rename within one. The kernel passes them twice.
+  std::string source_name;
+  bool is_repeated = false;
 
   LookupPathReply reply;
   std::size_t answered_count = 0;
@@ -62,6 +66,15 @@ class PathWalks {
   // Whether the next result of `walk` may answer a lookup of `path` in the same system call.
   bool MayContinue(const PathWalk& walk, const PathReference& path, TimePoint now) const;
 
+  // A rename whose walk has been repeated, until the lookup of its source.
+  struct RepeatedRename {
+    PathCall call;
+    std::string source_name;
+    bool is_refused = false;
+  };
+  void AddRepeatedRename(pid_t thread_id, RepeatedRename rename);
+  std::optional<RepeatedRename> TakeRepeatedRename(pid_t thread_id);
+
   void RemoveExpired(TimePoint now);
 
  private:
@@ -72,6 +85,7 @@ class PathWalks {
   mutable std::mutex mutex_;
   std::unordered_map<pid_t, WalkPtr> walks_;
   WalkPtr root_walk_;
+  std::unordered_map<pid_t, RepeatedRename> repeated_renames_;
   std::uint64_t change_count_ = 0;
   // `change_count_` after the last change of any path in the bucket.
   std::vector<std::uint64_t> last_changes_ = std::vector<std::uint64_t>(kBucketCount);

@@ -321,7 +321,8 @@ Task<std::optional<FileInfo>> PrepareOpen(Shard& shard, const Request& request, 
 
 Task<Result<FileInfo>> LookUpName(Shard& shard, const Request& request, PathReference path,
                                   LookupOrigin& origin) {
-  const PathWalks::WalkPtr walk = co_await SelectWalk(shard, request.caller().pid, path);
+  SF_CO_ASSIGN_OR_RETURN(const PathWalks::WalkPtr walk,
+                         co_await SelectWalk(shard, request.caller(), path));
   Task<Result<FileInfo>> lookup = ResolveName(shard, request, path, walk, origin);
   if (walk && walk->answered_count + 1 != walk->directory_count) co_return co_await lookup;
   lookup.Start();

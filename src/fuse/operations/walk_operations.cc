@@ -37,6 +37,54 @@ bool ContradictsKernel(Shard& shard, const PathReference& path, const Result<Fil
   return file.ok() && directories.Contains(file->id);
 }
 
+// Whether the kernel has certainly let `caller` pass the directories of `walk`, and will again.
+bool AllowsSearch(Shard& shard, const fuse_ctx& caller, const PathWalk& walk) {
+  const auto allows_search = [&](const FileInfo& directory) {
+    const std::optional<Permissions> newest = shard.mount().directories().Find(directory.id);
+    if (!newest || newest->version != directory.permission_version) return false;
+    if (caller.uid == directory.uid) return (directory.mode & S_IXUSR) != 0;
+    const mode_t bits = caller.gid == directory.gid ? S_IXGRP : S_IXGRP | S_IXOTH;
+    return directory.acl_entries.empty() && (directory.mode & bits) == bits;
+  };
+  return walk.reply.files.size() >= walk.directory_count &&
+         std::ranges::all_of(std::span(walk.reply.files).first(walk.directory_count),
+                             allows_search);
+}
+
+// Rewinds `walk` if the lookup of `path` may begin the kernel's second pass of a rename.
+void RewindIfRepeated(Shard& shard, const fuse_ctx& caller, const PathReference& path,
+                      PathWalk& walk) {
+  if (!walk.IsAtRenameDirectory() || walk.is_repeated || path.base != walk.request.base ||
+      path.path != walk.request.names.front() || !MayDeferCommit(shard, caller.pid) ||
+      !AllowsSearch(shard, caller, walk))
+    return;
+  // A repetition that ends early costs the whole call.
+  if (shard.loop().Now() >= walk.reply_time + PathWalks::kMaxAttributeAge / 2) return;
+  walk.is_repeated = true;
+  walk.answered_count = 0;
+}
+
+// Only a lookup of the source right after the repetition shows that it was a second pass. Otherwise
+// it may have been the first one of a later call. ESTALE then makes the kernel repeat the rename.
+// If it had the name cached, it first sends one more lookup.
+Task<Status> ConfirmRepetition(Shard& shard, pid_t thread_id, PathReference path,
+                               WalkPtr previous) {
+  PathWalks& walks = shard.mount().hints().walks();
+  std::optional<PathWalks::RepeatedRename> rename = walks.TakeRepeatedRename(thread_id);
+  if (!rename) co_return Status();
+  if (path.path != rename->source_name) {
+    if (!rename->is_refused) walks.AddRepeatedRename(thread_id, std::move(*rename));
+    co_return Status();
+  }
+  if (previous && previous->is_repeated && previous->IsAtRenameDirectory()) co_return Status();
+  if (!rename->is_refused && !MayDeferCommit(shard, thread_id)) co_return Status();
+  const PathCall call = co_await FetchCall(shard, thread_id);
+  if (call != rename->call) co_return Status();
+  rename->is_refused = true;
+  walks.AddRepeatedRename(thread_id, std::move(*rename));
+  co_return MakeError(ESTALE, "the directory of name={:?} may be from an earlier call", path.path);
+}
+
 Task<Status> FetchWalk(Shard& shard, PathWalk& walk) {
   walk.start_time = shard.loop().Now();
   walk.change_count = shard.mount().hints().walks().GetChangeCount();
@@ -55,21 +103,24 @@ Task<Status> FetchWalk(Shard& shard, PathWalk& walk) {
 
 }  // namespace
 
-Task<WalkPtr> SelectWalk(Shard& shard, pid_t thread_id, PathReference path) {
+Task<Result<WalkPtr>> SelectWalk(Shard& shard, fuse_ctx caller, PathReference path) {
   NamespaceHints& hints = shard.mount().hints();
-  const TimePoint now = shard.loop().Now();
+  const pid_t thread_id = caller.pid;
   const WalkPtr previous = hints.walks().Take(thread_id);
-  if (thread_id == 0 || hints.leased_names().Find(path, now)) co_return nullptr;
+  SF_CO_RETURN_IF_ERROR(co_await ConfirmRepetition(shard, thread_id, path, previous));
+  const TimePoint now = shard.loop().Now();
+  if (thread_id == 0 || hints.leased_names().Find(path, now)) co_return WalkPtr();
+  if (previous) RewindIfRepeated(shard, caller, path, *previous);
   const bool may_continue = previous && hints.walks().MayContinue(*previous, path, now);
   // Otherwise the name is probably the last one, or PrepareOpen will look up the next.
   const FileId known_id = shard.mount().kernel_directories().FindId(path);
   const bool may_begin = known_id != 0 && shard.link().MayLookUpNames() &&
                          !(shard.prepared_opens().HasOtherCreator(thread_id, known_id, now) &&
                            MayDeferCommit(shard, thread_id));
-  if (!may_continue && !may_begin) co_return nullptr;
+  if (!may_continue && !may_begin) co_return WalkPtr();
   PathCall call = co_await FetchCall(shard, thread_id);
   if (may_continue && call == previous->call) co_return previous;
-  const WalkPtr walk = may_begin ? PathWalk::Plan(std::move(call), path, previous.get()) : nullptr;
+  const WalkPtr walk = may_begin ? PathWalk::Plan(std::move(call), path) : nullptr;
   if (walk && WillPrepareOpen(shard, thread_id, *walk)) walk->OmitLastNames();
   co_return walk;
 }
@@ -77,13 +128,15 @@ Task<WalkPtr> SelectWalk(Shard& shard, pid_t thread_id, PathReference path) {
 Task<Result<FileInfo>> LookUpInWalk(Shard& shard, pid_t thread_id, WalkPtr walk, PathReference path,
                                     LookupOrigin& origin) {
   PathWalks& walks = shard.mount().hints().walks();
-  const bool is_first = walk && walk->answered_count == 0;
+  const bool is_first = walk && walk->answered_count == 0 && !walk->is_repeated;
   if (!walk || (!is_first && (!walks.MayContinue(*walk, path, shard.loop().Now()) ||
                               ContradictsKernel(shard, path, walk->GetNextResult())))) {
     origin.start_time = shard.loop().Now();
     co_return co_await shard.link().LookUpPath(std::move(path));
   }
   if (is_first) SF_CO_RETURN_IF_ERROR(co_await FetchWalk(shard, *walk));
+  if (walk->is_repeated && walk->answered_count == 0)
+    walks.AddRepeatedRename(thread_id, {walk->call, walk->source_name});
   origin.start_time = walk->start_time;
   origin.has_further_name = walk->answered_count < walk->directory_count;
   Result<FileInfo> file = walk->GetNextResult();

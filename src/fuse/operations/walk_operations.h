@@ -9,6 +9,8 @@
 // arguments. A later call with those arguments repeats the first lookup, which replaces the walk.
 // See specs/path_walk.pml and journal/path-walks.md.
 //
+// A rename passes its directories twice, and the walk answers both passes: specs/rename_walks.pml.
+//
 // These functions run on the namespace shard.
 namespace stripeflow::mount {
 
@@ -22,7 +24,7 @@ struct LookupOrigin {
 };
 
 // Call it first for each lookup request. Returns the walk that it continues or begins, or null.
-Task<PathWalks::WalkPtr> SelectWalk(Shard& shard, pid_t thread_id, PathReference path);
+Task<Result<PathWalks::WalkPtr>> SelectWalk(Shard& shard, fuse_ctx caller, PathReference path);
 
 // `walk` is the result of SelectWalk.
 Task<Result<FileInfo>> LookUpInWalk(Shard& shard, pid_t thread_id, PathWalks::WalkPtr walk,

@@ -16,13 +16,13 @@ const PathReference kFirst{kRootDirectoryId, "a"};
 const FileInfo kDirectory{.id = 2, .type = FileType::kDirectory};
 
 std::vector<std::string> PlanNames(const std::string& path, const std::string& target_path = "") {
-  const auto walk = PathWalk::Plan({.path = path, .target_path = target_path}, kFirst, nullptr);
+  const auto walk = PathWalk::Plan({.path = path, .target_path = target_path}, kFirst);
   return walk ? walk->request.names : std::vector<std::string>();
 }
 
 // The lookup of `kFirst` has been answered, and "b" is next.
 PathWalk MakeWalk(std::vector<FileInfo> files) {
-  PathWalk walk = *PathWalk::Plan({.path = "/mnt/a/b"}, kFirst, nullptr);
+  PathWalk walk = *PathWalk::Plan({.path = "/mnt/a/b"}, kFirst);
   walk.reply.files = std::move(files);
   walk.answered_count = 1;
   return walk;
@@ -38,20 +38,18 @@ TEST(PathWalkTest, HasNoNameThatALaterCallCouldLookUpFirst) {
   EXPECT_THAT(PlanNames("a/source", "target"), IsEmpty());
 }
 
-TEST(PathWalkTest, TheSecondWalkOfARenameHasBothNames) {
+TEST(PathWalkTest, TheWalkOfARenameHasBothNames) {
   const PathCall call{.path = "/mnt/a/source", .target_path = "/mnt/a/target"};
-  const auto first = PathWalk::Plan(call, kFirst, nullptr);
-  EXPECT_THAT(first->request.names, ElementsAre("a"));
-  const auto second = PathWalk::Plan(call, kFirst, first.get());
-  second->reply = {.files = {kDirectory}, .sibling = FileInfo{.id = 3}};
-  second->answered_count = 1;
-  EXPECT_EQ(second->GetNextPath().value().path, "source");
-  EXPECT_EQ(second->GetNextResult().status().code(), ENOENT);
-  ++second->answered_count;
-  EXPECT_TRUE(HaveEqualFields(second->GetNextPath().value(), PathReference{2, "target"}));
-  EXPECT_EQ(second->GetNextResult()->id, 3);
-  ++second->answered_count;
-  EXPECT_FALSE(second->GetNextPath());
+  const auto walk = PathWalk::Plan(call, kFirst);
+  walk->reply = {.files = {kDirectory}, .sibling = FileInfo{.id = 3}};
+  walk->answered_count = 1;
+  EXPECT_EQ(walk->GetNextPath().value().path, "source");
+  EXPECT_EQ(walk->GetNextResult().status().code(), ENOENT);
+  ++walk->answered_count;
+  EXPECT_TRUE(HaveEqualFields(walk->GetNextPath().value(), PathReference{2, "target"}));
+  EXPECT_EQ(walk->GetNextResult()->id, 3);
+  ++walk->answered_count;
+  EXPECT_FALSE(walk->GetNextPath());
 }
 
 TEST(PathWalkTest, AnswersOnlyTheNextNameUntilTheMountChangesIt) {
