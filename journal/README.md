@@ -102,6 +102,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Listings](listings.md)
 - [Latency of names](name-latency.md)
 - [Opens of many ranks](open-storms.md)
+- [One call for a path](path-walks.md)
 - [The cost of events in large clusters](cost-of-events.md)
 - [Placement pools and weights](placement-pools.md)
 - [Rebalancing](rebalance.md)
