@@ -15,6 +15,8 @@
 | Both | 0 | 31, 17, 13 |
 | Both, and a writer does not split a group while several of its possible holders answer | 0 | 14, 13, 13 |
 
+Forty further seeds had no gap above 26 s.
+
 **A wrong guess.** We first blamed that splitting: when all disks are full, it continues down to mirrors, which take the freed space. Without the two fixes, ending it still left 6 of 12 seeds failing.
 It was not kept, because the client cannot tell a holder that is freeing space from one that has lost its lease, and must not wait for the latter.
 
