@@ -17,6 +17,7 @@
 #include "client/write/write_batcher.h"
 #include "client/write/write_confirmer.h"
 #include "client/write/write_order.h"
+#include "client/write/write_pacer.h"
 #include "client/write/write_time_check.h"
 #include "protocol/placement.h"
 
@@ -70,6 +71,7 @@ struct EngineContext {
   WriteOrder write_order;
   WriteBatcher write_batcher;
   WriteConfirmer write_confirmer{servers};
+  WritePacer write_pacer{servers.loop()};
   BlockPool blocks;
   StagingLimiter write_staging;
   StagingLimiter read_staging;

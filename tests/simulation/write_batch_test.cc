@@ -67,6 +67,36 @@ TEST(WriteBatchParityTest, StridedWritesShareTheirParity) {
   EXPECT_LT(parity_byte_count, written_byte_count * 27 / 100);
 }
 
+// The ranks take turns at one slow CPU before each write.
+TEST(WritePacingTest, QueuedWritesShareTheirSegments) {
+  constexpr int kRoundCount = 20;
+  Scenario scenario({.server_count = kServerCount,
+                     .fabric = {.short_transfer_probability = 0},
+                     .drive = {.min_latency = 8ms, .max_latency = 12ms}});
+  TrackedFile& file = scenario.CreateFile();
+  EventLoop& loop = scenario.client().loop();
+  TimePoint cpu_idle_time;
+  const auto run_rank = [&](std::uint64_t rank) -> Task<Status> {
+    for (int round = 0; round < kRoundCount; ++round) {
+      cpu_idle_time = std::max(cpu_idle_time, loop.Now()) + 500us;
+      co_await SleepUntil(loop, cpu_idle_time);
+      const std::vector<Extent> extents = {{(round * kWriterCount + rank) * kCallSize, kCallSize}};
+      SF_CO_RETURN_IF_ERROR(co_await scenario.client().Write(file, extents, kLongTimeout));
+    }
+    co_return Status();
+  };
+  std::vector<std::shared_ptr<std::optional<Status>>> ranks;
+  for (std::uint64_t rank = 0; rank < kWriterCount; ++rank)
+    ranks.push_back(scenario.Start(run_rank(rank)));
+  for (const auto& rank : ranks) SF_EXPECT_OK(scenario.Wait(rank));
+  std::uint64_t segment_count = 0;
+  for (const auto& server : scenario.servers())
+    segment_count += scenario.fabric().GetReceivedSegmentCount(server->host());
+  // Alone, the requests and data of a write take 3.4 segments.
+  EXPECT_LT(segment_count, 3 * kRoundCount * kWriterCount);
+  SF_EXPECT_OK(AuditProtection(scenario));
+}
+
 TEST_F(WriteBatchTest, WritesThatWaitForAPausedServerDelayNoOthers) {
   constexpr std::uint64_t kRowSize = kServerCount * kStripeSize;
   const auto run_writers = [&](std::uint64_t first_row) {

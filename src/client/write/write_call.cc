@@ -101,14 +101,19 @@ class WriteCall {
 
   Task<Status> Run() {
     SF_CO_RETURN_IF_ERROR(co_await call_.servers().LoadView(call_.deadline()));
-    RecordKnownVersions();
     WriteConfirmer& confirmer = call_.engine().write_confirmer;
     confirmer.BeginWrite();
     const ScopeExit end_write([&] { confirmer.EndWrite(); });
+    WritePacer& pacer = call_.engine().write_pacer;
+    const bool is_paced = grants_.empty() && total_size_ <= WritePacer::kMaxWriteSize;
+    if (is_paced) co_await pacer.WaitForStart();
+    const TimePoint start_time = call_.loop().Now();
+    RecordKnownVersions();
     const auto write_slice = [this] { return call_.RunWithinVersionLifetime(WriteNextSlice()); };
     const Status status = co_await slicer_.RunSlices(tasks_, write_slice);
     SF_CHECK(!status.ok() || durable_size_ == total_size_);  // I16
     if (!status.ok()) co_return status;
+    if (is_paced) pacer.RecordEnd(call_.loop().Now() - start_time);
     co_return co_await call_.write_time_check().LogAgainIfHidden(mark_);
   }
 
@@ -282,7 +287,7 @@ class WriteCall {
   SizeMark mark_;
   // They keep the size if a truncate removes `mark_` but spares other bytes.
   FileState other_marks_;
-  std::vector<KnownVersion> known_versions_;  // At the start of Run.
+  std::vector<KnownVersion> known_versions_;  // Before the first request.
   TaskGroup tasks_;
 };
 
