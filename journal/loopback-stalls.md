@@ -37,3 +37,5 @@ segments. [network-threads.md](network-threads.md) has what that gains.
 Other sockets keep the site's algorithm and the 16 KiB limit, which has no effect at an MTU of 9,000 bytes
 or less. Replacing BBR there was not measured, and it may handle incast better. A fixed `SO_RCVBUF` was
 rejected because it disables autotuning and `net.core.rmem_max` usually limits it to 208 KiB.
+
+The limit was [removed later](packets-of-small-writes.md).

@@ -1,0 +1,71 @@
+# Packets and parity of small writes
+
+## Problem
+
+On 107 machines, strided writes of 47,008 bytes took 23 and 32 s, where the limit is 10. The samples of those runs show two causes:
+
+- The clients sent 1.23 bytes for each byte, of the 1.31 that the disks wrote. Between the start and the tail, the disks were at 76 and 88% of their cap.
+- The last client lost 60% of its time to the hypervisor, and was idle for 15%. It made about 550 calls a second, with 1.1 ms of CPU time each.
+  The target of 60% needs 1,070. Its tunnel and its kernel pay for each packet.
+
+## Roofline
+
+A call has 1.72 flows of four messages, and its share of a batch adds about 0.6: **7.5 packets** unless messages share them. Groups of 16 need 6.3% of parity, and about
+half a fragment more for each batch, since parity is as large as the largest member. So the ceiling is 92% with batches of 25 writes.
+
+## Method
+
+The host had a load of 20 to 300 from other work. The counts are reliable, and the times are not.
+
+| Setup | Description |
+|---|---|
+| Tunnel | 64 servers in memory, and one mount with 100 ranks on two cores, in two network namespaces. A program on the client's cores carries each packet over UDP. The MTU is 60,000 and the round trip 2 ms, as on the machines. |
+| Starved | The same on one core, of which another process takes 80% in bursts of 1 to 10 ms |
+| Simulator | 64 servers and 40 clients of 100 ranks, for about a second. A disk has a token bucket of 50 MiB/s, and stalls for 100 ms when it is empty. Hosts are paused for 1 to 56% of the time. It has no cost for packets, and gave 18 to 19% of parity where the machines have about 20. |
+| One host | 16 disks of 100 MiB/s, and two mounts with 128 ranks each |
+
+A call took 10.5 packets in the first setup, and 330 µs on the client: 165 in the mount, 70 in the tunnel and 80 in the rank. Of the mount's time, `sendmsg` took 31%,
+the passes over the data 10%, and the FUSE reply 7%. About 40% is spread over coroutines and their allocations, none above 2%.
+
+## Changes
+
+| Change | Its own gain |
+|---|---|
+| No `TCP_MAXSEG`. The limit of 16 KiB [dated from a stall on loopback](loopback-stalls.md), and cut each unit into five packets. | Packets for each call, one run: strided write 10.7 to 7.5, strided read 6.1 to 3.2, 4 MiB write 484 to 201, 4 MiB read 449 to 164. It changes nothing at an MTU of 9,000 or less. |
+| A confirmation leaves with the next request to its home, or after 100 to 200 ms instead of 50 | Simulator, with serial disks: 4.72 to 4.18 sends from the client. |
+| A batch needs a quarter of its file's writes, and waits for up to half the mean latency | Simulator, three seeds: parity 18.0, 19.0 and 18.9% before, and 13.9, 13.5 and 13.8% after; 82, 76 and 81% of raw before, and 83, 88 and 85% after. One host: device bytes 1.65 and 1.76 before, and 1.55 and 1.65 after; 52 and 49% of raw before, and 51% twice after. |
+| Once writes take over 40 ms, the successors of a batch start together | Starved, three pairs with a threshold of 25 ms: 19.1, 23.8 and 18.1 MiB/s before, and 25.4, 30.3 and 20.4 after; 8.0 to 8.8 packets before, and 7.1 to 7.6 after. Simulator: 7.1 to 5.4 sends in both directions. |
+| Waiting calls poll for signals and deliveries at common times | 40 calls that wait for 2 s wake their loop 64 times instead of 1,174. Throughput was not measured. |
+| The placement is kept with the file, and the choice of servers reads no clock | Those functions had about 2% of the mount's samples with strided calls, and 9% with calls of 128 KiB. Not timed alone. |
+
+## Costs
+
+| Change | Cost |
+|---|---|
+| Full segments | Bursts are larger on a path with an MTU above 16 KiB. With BBR and no delay, one rank's 16 MiB reads took at most 46 and 53 ms, against 53 before. |
+| Later confirmations | While a client has other writes in progress, another host's read asks the holders for up to 200 ms after a write. |
+| Larger batches | Idle disks gain nothing from less parity. In the simulator, one client of 4, 16 or 100 ranks lost 1 to 3%, and four clients on hosts with pauses lost 12%. |
+| Common starts | Where the disks are the limit, the simulator lost 1, 3 and 6%, with 16 to 17% of parity: the writes that a stalled disk delays now form small batches. I accepted that, because the slowest client ends the job. |
+
+## What did not work
+
+| Option | Result |
+|---|---|
+| Start writes once half of the writers wait, or nearly all (`experiments/small_writes/start_by_writer_count.patch`) | Sends fell from 7.6 to 6.0 and 3.8, but serial disks went from 68% to 61 and 58%. With 16 servers and short writes it lost 14%, hence the threshold of 40 ms. |
+| The best of eight holders and commit servers, by reported load or measured latency (`experiments/small_writes/server_choice_and_batch_rules.patch`) | 67.9 and 67.1% against 68.4. The best of four gained nothing with paused hosts either. |
+| A batch waits for seven eighths of the sending writes | 11% of parity and 86% of raw, but 8 to 16% less on idle disks |
+| A batch waits for the difference between the mean and the least latency | 12% of parity and 87% of raw, but up to 17% less on idle disks |
+| `SCHED_BATCH` for the mount | As many packets as before |
+| Merging adjacent writes | Not built. Ranks without a barrier drift apart, so their concurrent writes are rarely adjacent. Keeping a host in step is the first row. |
+| One batch across a host's event loops | Not built. A mount on two cores uses one loop for data. |
+
+**My first simulation misled me.** Its disks transferred one commit at a time, so every write took about the same time, and larger batches gained nothing. Under a token bucket, most
+data is acknowledged within a few milliseconds while the mean write takes 60. The old batch waited for as long as its first write's data had taken, and so was small.
+
+## What stands in the way
+
+- The slowest client needs half the CPU time for each call. The measured gains do not add up to that. The rest of the mount's profile is flat.
+- With serial disks, a simulated write of 81 ms spends 34 on its data, 5 waiting for its batch, 23 on the parity and 19 on the commit record. The last two carry an eighth of the bytes, but each
+  waits for whole commits on several servers. I7 and I11 keep them in sequence.
+- A write of 128 KiB has two fragments, so its parity is half of its size unless groups span files.
+- A strided read takes 1.08 disk bytes for each byte, and the machines' disks were at 84 to 87% of their cap. Its tail comes from the same slow clients.
