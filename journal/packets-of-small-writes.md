@@ -33,10 +33,23 @@ the passes over the data 10%, and the FUSE reply 7%. About 40% is spread over co
 |---|---|
 | No `TCP_MAXSEG`. The limit of 16 KiB [dated from a stall on loopback](loopback-stalls.md), and cut each unit into five packets. | Packets for each call, one run: strided write 10.7 to 7.5, strided read 6.1 to 3.2, 4 MiB write 484 to 201, 4 MiB read 449 to 164. It changes nothing at an MTU of 9,000 or less. |
 | A confirmation leaves with the next request to its home, or after 100 to 200 ms instead of 50 | Simulator, with serial disks: 4.72 to 4.18 sends from the client. |
-| A batch needs a quarter of its file's writes, and waits for up to half the mean latency | Simulator, three seeds: parity 18.0, 19.0 and 18.9% before, and 13.9, 13.5 and 13.8% after; 82, 76 and 81% of raw before, and 83, 88 and 85% after. One host: device bytes 1.65 and 1.76 before, and 1.55 and 1.65 after; 52 and 49% of raw before, and 51% twice after. |
+| A batch needs a quarter of its file's writes, and waits for up to half the mean latency | Simulator, three seeds: parity 18.0, 19.0 and 18.9% before, and 13.9, 13.5 and 13.8% after; 82, 76 and 81% of raw before, and 83, 88 and 85% after. One host: device bytes 1.65, 1.76 and 1.74 before, and 1.55, 1.65 and 1.63 after; 52, 49 and 51% of raw before, and 51, 51 and 54% after. |
 | Once writes take over 40 ms, the successors of a batch start together | Starved, three pairs with a threshold of 25 ms: 19.1, 23.8 and 18.1 MiB/s before, and 25.4, 30.3 and 20.4 after; 8.0 to 8.8 packets before, and 7.1 to 7.6 after. Simulator: 7.1 to 5.4 sends in both directions. |
 | Waiting calls poll for signals and deliveries at common times | 40 calls that wait for 2 s wake their loop 64 times instead of 1,174. Throughput was not measured. |
 | The placement is kept with the file, and the choice of servers reads no clock | Those functions had about 2% of the mount's samples with strided calls, and 9% with calls of 128 KiB. Not timed alone. |
+
+All changes, with the others of that hour, against the start: behind the tunnel, three alternating runs. The client's cores were not saturated, and the strided rates did not rise.
+
+| Workload | Packets for each call before | After | MiB/s before | After |
+|---|--:|--:|--:|--:|
+| Strided write | 10.4, 10.3, 10.3 | 7.7, 6.2, 6.2 | 147, 105, 146 | 133, 126, 133 |
+| Strided read | 5.7, 5.6, 5.3 | 3.0, 2.6, 2.8 | 361, 225, 232 | 412, 229, 235 |
+| 128 KiB write | 33, 33, 33 | 20, 18, 18 | 178, 161, 113 | 227, 184, 194 |
+| 128 KiB read | 13, 13, 14 | 6.1, 6.2, 6.2 | 333, 231, 204 | 462, 269, 406 |
+| 4 MiB write, 32 ranks | 488, 487, 476 | 209, 195, 209 | 365, 310, 250 | 439, 330, 371 |
+| 4 MiB read | 426, 407, 336 | 163, 146, 160 | 501, 513, 372 | 658, 434, 402 |
+
+A lone write of 4 KiB took a median of 12.6, 12.3 and 12.1 ms before, and 12.8, 12.3 and 12.6 ms after.
 
 ## Costs
 
