@@ -193,6 +193,24 @@ TEST_P(SizeLeaseTest, ConcurrentQueriesOfManyFilesShareTheirRequests) {
             count_reply_bytes(kFileCount) + saved_frame_count * kFrameHeaderSize);
 }
 
+TEST_P(SizeLeaseTest, QueriesThatWaitForSlowServersSendTheOthersFewRequests) {
+  constexpr std::size_t kQueryCount = 400;
+  const auto count_reply_bytes = [&](Duration interval) {
+    const std::uint64_t earlier_size = scenario_.fabric().GetReceivedSize(holder().host());
+    const auto query_size = [&](std::size_t index) -> Task<> {
+      CheckedClient& client = holder().client();
+      co_await SleepFor(client.loop(), static_cast<std::int64_t>(index) * interval);
+      EXPECT_EQ(*co_await client.engine().GetSize(OpenFile(), GetTime() + 1min), kStripeSize);
+    };
+    scenario_.Run(ForEachConcurrently(kQueryCount, kQueryCount, query_size));
+    return scenario_.fabric().GetReceivedSize(holder().host()) - earlier_size;
+  };
+  const std::uint64_t single_batch_size = count_reply_bytes(0ms);
+  for (const ServerId id : {0, 1}) scenario_.servers()[id]->SetSchedulingDelay(50ms);
+  // With a request for each query, the two fast servers would send twice that many frames.
+  EXPECT_LT(count_reply_bytes(4ms), single_batch_size + kQueryCount * kFrameHeaderSize);
+}
+
 SF_INSTANTIATE_REDUNDANCY_TEST(SizeLeaseTest);
 
 }  // namespace

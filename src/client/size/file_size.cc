@@ -110,6 +110,7 @@ class SizeRound {
     if (!IsSufficient() && error_.ok() && !pending_servers_.empty()) {
       co_await WaitForLastServers(call_.loop().Now() - start_time);
     }
+    call_.engine().size_batcher.RecordLatency(call_.loop().Now() - start_time);
     while (!IsSufficient() && reported_sizes_.GetMaximum() > call_.known_size().size) {
       SF_CO_ASSIGN_OR_RETURN(const bool is_copied, co_await reported_sizes_.ReplicateMaximum());
       if (!is_copied) co_return false;

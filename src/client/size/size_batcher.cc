@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMaxRoundTime = 10ms;
 // A round ends without one in this many replies.
 constexpr std::size_t kStragglerDivisor = 8;
+// Rounds are at least this fraction of the latest query's latency apart, up to kMaxPacedRoundTime.
+constexpr int kLatencyDivisor = 4;
+constexpr Duration kMaxPacedRoundTime = 30ms;
 
 Task<Result<SizeBatchReply>> SendRequest(ServerLink& link, SizeBatchRequest batch,
                                          StreamId recall_stream_id) {
@@ -18,6 +21,11 @@ Task<Result<SizeBatchReply>> SendRequest(ServerLink& link, SizeBatchRequest batc
 }
 
 }  // namespace
+
+// A query waits for its slowest servers, so more frequent rounds only add packets to the others.
+void SizeBatcher::RecordLatency(Duration latency) {
+  min_round_time_ = std::min(latency / kLatencyDivisor, kMaxPacedRoundTime);
+}
 
 void SizeBatcher::Enqueue(const std::shared_ptr<Query>& query, ServerLink& link,
                           std::size_t index) {
@@ -62,6 +70,9 @@ Task<> SizeBatcher::RunRounds() {
   while (!ready_queues_.empty()) {
     // The other queries of this iteration of the loop join the round.
     co_await YieldToLoop(loop_);
+    const TimePoint next_round_time = round_start_time_ + min_round_time_;
+    if (next_round_time > loop_.Now()) co_await SleepUntil(loop_, next_round_time);
+    round_start_time_ = loop_.Now();
     const std::vector<Queue*> queues = std::exchange(ready_queues_, {});
     ++round_count_;
     awaited_count_ = queues.size() - DivideRoundingUp(queues.size(), kStragglerDivisor);

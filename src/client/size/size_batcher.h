@@ -30,6 +30,8 @@ class SizeBatcher {
   // Returns the server's answer. One that it leaves out of its batch is asked for separately.
   Task<Result<SizeBatchReply::Entry>> Fetch(Call& call, ServerId server,
                                             SizeBatchRequest::Entry entry);
+  // Call it with the duration of each query of a whole server set.
+  void RecordLatency(Duration latency);
 
  private:
   struct QueuedQuery {
@@ -52,6 +54,8 @@ class SizeBatcher {
   std::vector<Queue*> ready_queues_;  // For the next round.
   std::uint64_t round_count_ = 0;
   std::size_t awaited_count_ = 0;  // Of the replies that end the current round.
+  TimePoint round_start_time_;
+  Duration min_round_time_{};
   Condition round_ended_;
   TaskScope senders_;
   TaskScope rounds_;
