@@ -101,6 +101,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [A cache lease for lookups](metadata-cache.md)
 - [Creates outside the directory's lock](parallel-creates.md)
 - [Listings](listings.md)
+- [Size leases and shared rounds for small files](size-leases.md)
 - [Latency of names](name-latency.md)
 - [Opens of many ranks](open-storms.md)
 - [One call for a path](path-walks.md)
