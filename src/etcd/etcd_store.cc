@@ -9,7 +9,6 @@
 #include "base/run_on_executor.h"
 #include "base/thread_pool.h"
 #include "etcd/etcd_client.h"
-#include "etcd/log_ordered_store.h"
 #include "etcd/member_http.h"
 #include "protocol/meta_types.h"
 
@@ -28,9 +27,6 @@ constexpr Duration kMetricsPollInterval = 5s;
 // While writes take longer, the leader's flushes are measured with each poll of that member.
 constexpr Duration kSlowWriteLatency = 150ms;
 constexpr Duration kLeaderTransferTimeout = 3s;
-constexpr Duration kMinFollowerReadTimeout = 100ms;
-// A follower that has failed a read gets no further one for this long.
-constexpr Duration kFollowerRetryDelay = 5s;
 
 std::optional<Duration> GetMeanFlushLatency(const std::optional<FlushTotals>& previous,
                                             const std::optional<FlushTotals>& current) {
@@ -55,17 +51,10 @@ class EtcdStore final : public KeyValueDatabase {
         quotas_(addresses_.size()),
         member_ids_(addresses_.size()),
         flush_totals_(addresses_.size()),
-        next_read_times_(addresses_.size()),
         leader_selector_(addresses_.size()),
         threads_(loop, "etcd-http", addresses_.size()) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override {
-    if (const std::optional<std::size_t> follower = SelectFollower(transaction)) {
-      const Duration timeout = std::clamp(3 * write_latency_, kMinFollowerReadTimeout, kHedgeDelay);
-      Result<TransactionResult> result = co_await client_->Execute(*follower, transaction, timeout);
-      if (result.ok()) co_return result;
-      next_read_times_[*follower] = loop_.Now() + kFollowerRetryDelay;
-    }
     const TimePoint start_time = loop_.Now();
     auto call = CallAnyMember<TransactionResult>([&](std::size_t index, Duration timeout) {
       return client_->Execute(index, transaction, timeout);
@@ -116,22 +105,6 @@ class EtcdStore final : public KeyValueDatabase {
     if (tasks_.size() != 0) return;
     for (std::size_t index = 0; index < addresses_.size(); ++index)
       tasks_.Spawn(TrackMember(index));
-  }
-
-  // The followers take large batches of keys in turn, since the leader serves all other requests.
-  std::optional<std::size_t> SelectFollower(const Transaction& transaction) {
-    if (!leader_index_ || transaction.reads.size() <= LogOrderedStore::kMaxLoggedReadCount ||
-        transaction.has_writes()) {
-      return std::nullopt;
-    }
-    for (std::size_t count = 0; count < addresses_.size(); ++count) {
-      const std::size_t index = next_reader_index_++ % addresses_.size();
-      if (index != leader_index_ && loop_.Now() >= next_read_times_[index] &&
-          !unreachable_members_.contains(addresses_[index])) {
-        return index;
-      }
-    }
-    return std::nullopt;
   }
 
   template <typename T>
@@ -247,8 +220,6 @@ class EtcdStore final : public KeyValueDatabase {
   std::vector<std::uint64_t> member_ids_;
   std::vector<std::optional<FlushTotals>> flush_totals_;
   std::optional<Duration> flush_latency_;
-  std::vector<TimePoint> next_read_times_;
-  std::size_t next_reader_index_ = 0;
   LeaderSelector leader_selector_;
   std::optional<EtcdProgress> announced_progress_;
   std::set<std::string> unreachable_members_;
