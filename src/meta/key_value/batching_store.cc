@@ -8,9 +8,6 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr std::size_t kMaxWorkerCount = 2;
-// A request costs etcd's leader as much as 200 keys. With this many transactions in flight, the
-// latency that a further batch would save is not worth that. See journal/metadata-reads.md.
-constexpr std::size_t kMinLoadedTransactionCount = 16;
 constexpr std::size_t kMaxBatchByteCount = 512 * kKiB;
 // The members of a failed write up to this size run alone, which takes one round trip less.
 constexpr std::size_t kMaxUnseparatedBatchSize = 8;
@@ -94,7 +91,7 @@ Task<Result<TransactionResult>> BatchingStore::Execute(Transaction transaction) 
                                                  : key_reads_;
   const Promise<Result<TransactionResult>> result(loop_);
   queue.requests.push_back({std::move(transaction), result});
-  if (queue.worker_count < kMaxWorkerCount && queue.IsBatchDue()) {
+  if (queue.worker_count < kMaxWorkerCount) {
     tasks_.Spawn(DrainQueue(queue));
   } else if (max_queue_time_ && &queue != &range_reads_ && !queue.is_timed) {
     tasks_.Spawn(LimitQueueTime(queue));
@@ -102,21 +99,14 @@ Task<Result<TransactionResult>> BatchingStore::Execute(Transaction transaction) 
   return result.Wait();
 }
 
-bool BatchingStore::Queue::IsBatchDue() const {
-  return requests.size() >= (running_count < kMinLoadedTransactionCount ? 1 : kMaxBatchSize);
-}
-
 Task<> BatchingStore::DrainQueue(Queue& queue) {
   ++queue.worker_count;
   while (true) {
     // Yields, so that the requests of this loop iteration join the batch.
     co_await SleepFor(loop_, Duration::zero());
-    if (!queue.IsBatchDue()) break;
     Batch batch = TakeBatch(queue);
-    const std::size_t count = batch.size();
-    queue.running_count += count;
+    if (batch.empty()) break;
     co_await (this->*queue.execute_batch)(std::move(batch));
-    queue.running_count -= count;
   }
   --queue.worker_count;
 }

@@ -33,13 +33,10 @@ class BatchingStore final : public KeyValueStore {
   };
   using Batch = std::vector<Request>;
   struct Queue {
-    bool IsBatchDue() const;
-
     Task<> (BatchingStore::*execute_batch)(Batch);
     std::deque<Request> requests;
     std::size_t worker_count = 0;
-    std::size_t running_count = 0;  // The transactions in the workers' batches.
-    bool is_timed = false;          // LimitQueueTime is running.
+    bool is_timed = false;  // LimitQueueTime is running.
   };
 
   Task<> DrainQueue(Queue& queue);
