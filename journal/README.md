@@ -103,6 +103,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Listings](listings.md)
 - [Size leases and shared rounds for small files](size-leases.md)
 - [Latency of names](name-latency.md)
+- [What a lookup waits for](metadata-reads.md)
 - [Opens of many ranks](open-storms.md)
 - [One call for a path](path-walks.md)
 - [The cost of events in large clusters](cost-of-events.md)
