@@ -1,33 +1,40 @@
 #pragma once
 
+#include <memory>
+#include <vector>
+
 #include "base/failover.h"
 #include "net/channel.h"
 
 namespace stripeflow {
 
-// Returns a client to its own metadata service after a failover. Otherwise every restart or
-// election would leave more clients with the service that was the first to answer.
+// Keeps a client with its own metadata service, unless that is much slower than another. Without
+// the returns, every restart or election would leave more clients with the first service to answer.
 class HomeService {
  public:
-  // `channel` leads to the endpoint of `failover` at `index`.
-  HomeService(EventLoop& loop, Failover& failover, Channel& channel, std::size_t index)
-      : loop_(loop), failover_(failover), channel_(channel), index_(index) {}
+  // `channels` lead to the endpoints of `failover`.
+  HomeService(EventLoop& loop, Failover& failover,
+              const std::vector<std::unique_ptr<Channel>>& channels, std::size_t home_index)
+      : loop_(loop), failover_(failover), channels_(channels), home_index_(home_index) {}
 
-  // If calls start with another service, it checks in the background whether this one serves.
-  void NoteCall();
+  // Call it at the end of each call. It compares the services in the background.
+  void NoteCall(Duration latency);
 
  private:
   static constexpr Duration kMinCheckInterval = 1s;
 
-  Task<> ReturnIfServing();
+  Task<> MoveIfFaster(std::size_t index);
+  // Of a lookup, which waits in the queue of users' calls.
+  Task<Duration> MeasureLatency(std::size_t index);
 
   EventLoop& loop_;
   Failover& failover_;
-  Channel& channel_;
-  const std::size_t index_;
-  // A service that answers lookups may still delay changes, so this grows with each return.
-  Duration return_interval_ = kMinCheckInterval;
-  TimePoint return_time_ = TimePoint::min();
+  const std::vector<std::unique_ptr<Channel>>& channels_;
+  const std::size_t home_index_;
+  std::size_t slow_call_count_ = 0;  // Since the last check.
+  // A service that answers lookups may still delay changes, so this grows with each move.
+  Duration move_interval_ = kMinCheckInterval;
+  TimePoint move_time_ = TimePoint::min();
   TimePoint next_check_time_ = TimePoint::min();
   TaskScope check_;
 };

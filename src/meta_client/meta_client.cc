@@ -57,7 +57,7 @@ MetaClient::MetaClient(EventLoop& loop, Network& network, const Credentials& cre
 void MetaClient::SelectService(std::uint64_t seed) {
   const std::size_t index = seed % channels_.size();
   failover_.Prefer(index);
-  home_service_.emplace(loop_, failover_, *channels_[index], index);
+  home_service_.emplace(loop_, failover_, channels_, index);
 }
 
 Task<bool> MetaClient::WaitUntilCopyIsDue(std::size_t index, const CallState& call) {
@@ -90,7 +90,6 @@ Task<Result<ByteVector>> MetaClient::SendAttempt(std::size_t index, CallState& c
 
 Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector body,
                                                  TimePoint deadline) {
-  if (home_service_) home_service_->NoteCall();
   CallState state{type, std::move(body), loop_.Now()};
   std::vector<Status> handshake_errors(channels_.size());
   Task<Result<ByteVector>> call = failover_.Call<ByteVector>(
@@ -100,6 +99,7 @@ Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector bo
       },
       deadline);
   Result<ByteVector> reply = co_await call;
+  if (home_service_) home_service_->NoteCall(loop_.Now() - state.start_time);
   if (reply.status().code() != ETIMEDOUT) co_return reply;
   std::vector<std::string> addresses;
   for (const auto& channel : channels_) addresses.push_back(channel->address());

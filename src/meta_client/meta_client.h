@@ -33,7 +33,7 @@ class MetaClient {
   EventLoop& loop() const { return loop_; }
   // Each fetch of the view adds a sample.
   ClusterClock& clock() { return clock_; }
-  // Clients with the same `seed` and addresses call the same service whenever it serves.
+  // Clients with the same `seed` and addresses call the same service unless it fails or is slow.
   void SelectService(std::uint64_t seed);
 
   // Sends any request of protocol/meta_messages.h. A mutation gets a new `request_id`, under which

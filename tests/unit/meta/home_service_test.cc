@@ -32,6 +32,36 @@ TEST_F(HomeServiceTest, AClientReturnsToItsServiceAfterARestart) {
   EXPECT_GE(CountCreates(1), 95);
 }
 
+TEST_F(HomeServiceTest, ABusyClientLeavesASlowServiceUntilThatRecovers) {
+  bool is_slow = true;
+  TaskScope ranks;
+  const auto create_files = [this]() -> Task<> {
+    while (true) {
+      const CreateRequest request{.path = {.path = fmt::format("/{}", file_count_++)}};
+      EXPECT_TRUE((co_await client_->meta.Call(request, GetDeadline())).ok());
+      co_await SleepFor(client_->process.loop(), 200ms);
+    }
+  };
+  while (ranks.size() < 40) ranks.Spawn(create_files());
+  // Returns the service's part of the creates. Its pauses are too short for a failover.
+  const auto measure_share = [&](Duration duration) {
+    const std::size_t initial_total_count = file_count_;
+    const std::size_t initial_count = CountCreates(1);
+    for (; duration > 0s; duration -= 101ms) {
+      if (is_slow) services_[1].process->Pause();
+      simulator_.RunFor(100ms);
+      if (is_slow) services_[1].process->Resume();
+      simulator_.RunFor(1ms);
+    }
+    return 100 * (CountCreates(1) - initial_count) / (file_count_ - initial_total_count);
+  };
+  measure_share(10s);
+  EXPECT_LT(measure_share(20s), 25);
+  is_slow = false;
+  measure_share(20s);
+  EXPECT_GT(measure_share(5s), 95);
+}
+
 TEST_F(HomeServiceTest, APausedServiceDelaysOnlyOneCall) {
   services_[1].process->Pause();
   CreateFiles(1);
