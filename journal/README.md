@@ -105,6 +105,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Latency of names](name-latency.md)
 - [What a lookup waits for](metadata-reads.md)
 - [Opens of many ranks](open-storms.md)
+- [The cost of a create, a rename and an unlink](metadata-changes.md)
 - [One call for a path](path-walks.md)
 - [The cost of events in large clusters](cost-of-events.md)
 - [Placement pools and weights](placement-pools.md)

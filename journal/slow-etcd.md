@@ -45,3 +45,17 @@ The chosen limit is the last one, raised up to 256 so that each waiting call sta
 | Copies of a transaction | After three times the recent highest latency, up to 6 s |
 
 A call whose caller has timed out on a connection that stays open still runs, since the protocol cannot cancel it.
+
+## A late etcd with a fast disk
+
+The limit above also throttled an etcd that was only distant or busy, where a compaction stalls nothing. Latency alone cannot tell these cases apart, so the service now reads the mean time of the leader's flushes from etcd's metrics,
+twice a second while writes are slow. Up to 25 ms, the limit falls only above a latency of 1 s. An unknown time counts as slow. A disk that turns slow is noticed one or two samples later.
+
+One run each, side by side on a busy host. "After" also has [the other changes](metadata-changes.md) of the same time, of which the rarer compactions matter here.
+
+| Case | Before | After |
+|---|--:|--:|
+| Replies 0.7 s late: 4,000 creates; unlinks | 82 s; 106 s | 16 s; 12 s |
+| 20,000 truncates at 100 IOPS: longest stall of an open file | 0.5 s | 0.3 s |
+| The same at 40 IOPS, where neither build ends them in 150 s | 6.5 s | 1.3 s |
+| 2,000 ranks create files at 35 IOPS: longest stall; creates | 2.6 s; 11,754 | 1.9 s; 10,709 |

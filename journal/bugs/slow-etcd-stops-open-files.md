@@ -14,7 +14,7 @@
 a connection is closed only if a probe has no reply, and the calls of users have their own limit. A heartbeat takes two transactions and does not wait for events.
 A service runs fewer operations of users while etcd is slow. [The design's entry](../slow-etcd.md) has the options that failed.
 
-**Cost.** At 35 IOPS, about 75 creates a second instead of 350 between compactions. With replies that are 0.7 s late, 4,000 creates take 80 s instead of 22. A paused service costs up to three probe latencies more while etcd is slow.
+**Cost.** At 35 IOPS, about 75 creates a second instead of 350 between compactions. With replies that are 0.7 s late, 4,000 creates took 80 s instead of 22, [until the limit followed the disk](../slow-etcd.md#a-late-etcd-with-a-fast-disk). A paused service costs up to three probe latencies more while etcd is slow.
 
 **Limit.** A lease still lapses if two heartbeats in a row take 10 s, which is 2.5 s for each transaction, and events are late from about 1.5 s on. At 35 IOPS, that still happens for some seconds during a compaction.
 `SlowEtcdScenarioTest.OpenFileWorksWhileTransactionsTakeAThirdOfALease` expects that failure.
