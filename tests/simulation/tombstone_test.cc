@@ -48,6 +48,35 @@ class TombstoneTest : public RedundancyTest {
 };
 SF_INSTANTIATE_REDUNDANCY_TEST(TombstoneTest);
 
+TEST_P(TombstoneTest, TheCollectionWaitsForTheEndOfABurstOfDeletions) {
+  constexpr std::size_t kRoundFileCount = 600;
+  MetaClient& meta = scenario_.control_meta();
+  const auto create_and_remove = [&](std::size_t index) -> Task<> {
+    const CreateRequest create{.path = {.path = std::to_string(index)}};
+    SF_EXPECT_OK((co_await meta.Call(create, TimePoint::max())).status());
+    const RemoveRequest remove{create.path};
+    SF_EXPECT_OK((co_await meta.Remove(remove, TimePoint::max())).status());
+  };
+  TaskScope rounds;
+  const auto delete_files_for = [&](Duration duration) {
+    for (; duration > 0s; duration -= 250ms) {
+      rounds.Spawn(ForEachConcurrently(kRoundFileCount, kRoundFileCount, create_and_remove));
+      scenario_.RunFor(250ms);
+      ASSERT_EQ(rounds.size(), 0);
+    }
+  };
+  // A listing of the entries would take simulated time, and so end the burst.
+  const auto get_watermark = [&] {
+    return scenario_.servers()[0]->store()->GetVariable(Variable::kFileIdWatermark);
+  };
+  delete_files_for(3s);
+  const FileId watermark = get_watermark();
+  delete_files_for(5s);
+  EXPECT_EQ(get_watermark(), watermark);
+  scenario_.RunFor(4 * scenario_.config.lease_duration);
+  EXPECT_LT(CountIndexEntries(), scenario_.servers().size() * (2 + 2 * 4));
+}
+
 TEST_P(TombstoneTest, OnlyLiveFilesKeepAnEntry) {
   TrackedFile& empty = scenario_.CreateFile("/empty");
   TrackedFile& early = CreateReadFile("/early");
