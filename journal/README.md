@@ -70,6 +70,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Few ranks, and the start of a job](few-ranks.md)
 - [Buffers that change during a call](caller-buffers.md)
 - [Small writes of one engine](small-writes.md)
+- [Packets and parity of small writes](packets-of-small-writes.md)
 - [What a small commit costs](small-commits.md)
 - [Client read-ahead](read-ahead.md)
 - [Keeping a paused server out of other calls](client-isolation.md)

@@ -60,12 +60,33 @@ A lone write of 4 KiB took a median of 12.6, 12.3 and 12.1 ms before, and 12.8, 
 | Larger batches | Idle disks gain nothing from less parity. In the simulator, one client of 4, 16 or 100 ranks lost 1 to 3%, and four clients on hosts with pauses lost 12%. |
 | Common starts | Where the disks are the limit, the simulator lost 1, 3 and 6%, with 16 to 17% of parity: the writes that a stalled disk delays now form small batches. I accepted that, because the slowest client ends the job. |
 
+## On machines
+
+Two runs on 107 machines had the first three changes, and new orders of waiters. **They were no faster:** 29 and 28 s against 23 and 32, with half of the clients done after 19.7 and 18.6 s against 15.8 and 17.6.
+The clients sent 1.20 bytes for each byte instead of 1.23, and those that I checked retransmitted at most 0.03 segments for each call. The median call took 84 and 75 ms instead of 66.
+In the second run the disks were at 72% of their cap, and the six worst servers lost 48 to 61% of their time, against 37 to 51% before. So latency was the limit, and the larger batches probably cost more than they saved.
+
+The simulator shows that regime with 8 clients and pauses of 20 ms on average. In MiB/s:
+
+| Variant | Seed 1 | Seed 2 | Seed 3 |
+|---|--:|--:|--:|
+| The old batches | 510 | | |
+| Larger batches | 492 | | |
+| **With common starts, as built** | 471 | 485 | 475 |
+| With commit records that avoid lagging servers | 494 | 506 | 507 |
+| The old batches, and the best of four servers by latency for each holder and commit record | 595 | | |
+| Larger batches and that choice | 537 | | |
+
+A server lags if its recent commits took 2 ms longer than the mean. That rule changed nothing with 16 equal servers (87.7% against 87.6). It is only in `experiments/small_writes/avoid_lagging_servers.patch`,
+because the servers of one test then received 8.2 segments for each write instead of 7.5, and I had no time to find out why. The best of four gains more, but the best of eight lost 10% with those 16 servers.
+A choice by latency is the next thing to try. The last three changes have not run on machines.
+
 ## What did not work
 
 | Option | Result |
 |---|---|
 | Start writes once half of the writers wait, or nearly all (`experiments/small_writes/start_by_writer_count.patch`) | Sends fell from 7.6 to 6.0 and 3.8, but serial disks went from 68% to 61 and 58%. With 16 servers and short writes it lost 14%, hence the threshold of 40 ms. |
-| The best of eight holders and commit servers, by reported load or measured latency (`experiments/small_writes/server_choice_and_batch_rules.patch`) | 67.9 and 67.1% against 68.4. The best of four gained nothing with paused hosts either. |
+| The best of eight holders and commit servers, by reported load or measured latency (`experiments/small_writes/server_choice_and_batch_rules.patch`) | 67.9 and 67.1% against 68.4. With pauses of 6 ms and saturated disks, the best of four gained nothing either. |
 | A batch waits for seven eighths of the sending writes | 11% of parity and 86% of raw, but 8 to 16% less on idle disks |
 | A batch waits for the difference between the mean and the least latency | 12% of parity and 87% of raw, but up to 17% less on idle disks |
 | `SCHED_BATCH` for the mount | As many packets as before |
