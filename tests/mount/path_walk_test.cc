@@ -6,8 +6,7 @@
 #include <thread>
 
 #include "cluster/port_reservation.h"
-#include "mount/support/file_helpers.h"
-#include "mount/support/mount_fixture.h"
+#include "mount/support/relayed_mount.h"
 
 namespace stripeflow::test {
 namespace {
@@ -65,6 +64,35 @@ TEST_F(PathWalkTest, ACreateAndARenameMakeFewLookupsAtAnyDepth) {
   });
   // The kernel sends 18 lookups, and asks for the root directory up to three times.
   EXPECT_LE(lookup_count, 5 * kFileCount);
+}
+
+TEST_F(PathWalkTest, ACallToASlowServiceMakesOneLookupAndSeesEachChange) {
+  const RelayedMount relayed(cluster());
+  const std::jthread delays([&](const std::stop_token& stop) {
+    for (bool is_request = true; !stop.stop_requested(); is_request = !is_request) {
+      relayed.relay->SetCondition({.blocks_requests = !is_request, .blocks_replies = is_request});
+      std::this_thread::sleep_for(15ms);
+    }
+    relayed.relay->SetCondition({});
+  });
+  constexpr int kFileCount = 10;
+  const std::string path = relayed.mount.GetPath("a/b/file");
+  int index = 0;
+  const auto create_files = [&] {
+    for (int count = 0; count < kFileCount; ++count) {
+      const std::string source = fmt::format("{}-{}", path, ++index);
+      OpenFile(source, O_WRONLY | O_CREAT);
+      fs::rename(source, source + ".done");
+    }
+  };
+  // A separate lookup of the root directory would double the count.
+  ASSERT_TRUE(WaitUntil([&] { return CountLookups(create_files) < 3 * kFileCount; }));
+  for (int round = 0; round < 10; ++round) {
+    OpenFile(GetPath("a/b/file"));
+    ASSERT_EQ(CallWithAllRegisters(SYS_faccessat, AT_FDCWD, path.c_str()), 0);
+    fs::remove(GetPath("a/b/file"));
+    ASSERT_EQ(CallWithAllRegisters(SYS_faccessat, AT_FDCWD, path.c_str()), ENOENT);
+  }
 }
 
 TEST_F(PathWalkTest, AMkdirInASharedDirectoryMakesNoLookupUnderItsLock) {

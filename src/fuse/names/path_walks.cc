@@ -4,11 +4,15 @@
 #include <csignal>
 #include <span>
 
+#include "fuse/names/namespace_hints.h"
+
 namespace stripeflow::mount {
 namespace {
 
 // It frees the walks that the kernel has not finished.
 constexpr Duration kWalkLifetime = 60s;
+// How long a thread may take to process its reply.
+constexpr Duration kReplyLifetime = 1s;
 
 using Names = std::vector<std::string_view>;
 
@@ -67,7 +71,7 @@ void PathWalk::OmitLastNames() {
 std::optional<PathReference> PathWalk::GetNextPath() const {
   const bool is_sibling = answered_count == request.names.size() && !request.sibling_name.empty();
   const std::size_t index = is_sibling ? answered_count - 1 : answered_count;
-  if (index == 0 && is_repeated) return PathReference{request.base, request.names.front()};
+  if (index == 0 && is_fetched) return PathReference{request.base, request.names.front()};
   if (index == 0 || index >= request.names.size() || index > reply.files.size() ||
       reply.files[index - 1].type != FileType::kDirectory) {
     return std::nullopt;
@@ -88,7 +92,27 @@ void PathWalks::Add(pid_t thread_id, WalkPtr walk) {
   const std::scoped_lock lock(mutex_);
   if (walk->reply.base && (!root_walk_ || walk->start_time > root_walk_->start_time))
     root_walk_ = walk;
+  if (walk->reply.base && walk->reply_time - walk->start_time > kDirectoryAttributeTimeout)
+    slow_walk_expiry_ = std::max(slow_walk_expiry_, walk->reply_time + 2 * kReplyLifetime);
   walks_[thread_id] = std::move(walk);
+}
+
+bool PathWalks::TryCacheRoot(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  if (now < slow_walk_expiry_) return false;
+  root_cache_expiry_ = std::max(root_cache_expiry_, now + kReplyLifetime);
+  return true;
+}
+
+bool PathWalks::MayKernelCacheRoot(TimePoint earliest_time) const {
+  const std::scoped_lock lock(mutex_);
+  return earliest_time < root_cache_expiry_ || earliest_time >= slow_walk_expiry_;
+}
+
+void PathWalks::RemoveUnstartedWalk(pid_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = walks_.find(thread_id);
+  if (entry != walks_.end() && entry->second->answered_count == 0) walks_.erase(entry);
 }
 
 PathWalks::WalkPtr PathWalks::FindRootWalk() const {
@@ -124,6 +148,8 @@ bool PathWalks::MayHaveChanged(const PathReference& path, const PathWalk& walk) 
 }
 
 bool PathWalks::MayContinue(const PathWalk& walk, const PathReference& path, TimePoint now) const {
+  if (walk.answered_count == 0 && !walk.is_repeated && MayKernelCacheRoot(walk.start_time))
+    return false;
   const std::optional<PathReference> next = walk.GetNextPath();
   return next && HaveEqualFields(*next, path) && !MayHaveChanged(path, walk) &&
          (now < walk.reply_time + kMaxAttributeAge || !walk.GetNextResult().ok());

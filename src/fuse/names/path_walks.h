@@ -36,6 +36,7 @@ struct PathWalk {
   std::string source_name;
   bool is_repeated = false;
 
+  bool is_fetched = false;
   LookupPathReply reply;
   std::size_t answered_count = 0;
   // From before the request was sent.
@@ -57,6 +58,14 @@ class PathWalks {
   WalkPtr Take(pid_t thread_id);
   // The walk with the newest attributes of the root directory, unless this mount has changed them.
   WalkPtr FindRootWalk() const;
+
+  // While walks are slower than the kernel's timeout for attributes, it gets none for the root
+  // directory. Each call then begins with a getattr request, which can fetch its walk. See
+  // specs/root_walk.pml. Call the first for each reply with those attributes and a timeout.
+  bool TryCacheRoot(TimePoint now);
+  bool MayKernelCacheRoot(TimePoint earliest_time) const;
+  // Call it for each such request.
+  void RemoveUnstartedWalk(pid_t thread_id);
 
   // Call it after each change through this mount. `path` has one name, or none for a directory's
   // attributes, which the change of a name includes.
@@ -85,6 +94,8 @@ class PathWalks {
   mutable std::mutex mutex_;
   std::unordered_map<pid_t, WalkPtr> walks_;
   WalkPtr root_walk_;
+  TimePoint slow_walk_expiry_ = TimePoint::min();
+  TimePoint root_cache_expiry_ = TimePoint::min();
   std::unordered_map<pid_t, RepeatedRename> repeated_renames_;
   std::uint64_t change_count_ = 0;
   // `change_count_` after the last change of any path in the bucket.

@@ -49,6 +49,9 @@ fuse_entry_param MakeEntryWithoutData(Mount& mount, const FileInfo& info) {
   fuse_entry_param entry = MakeEntry(info, 0);
   // Until the kernel has the directory's new name, each path walk must ask again.
   if (mount.kernel_directories().HasOutdatedName(info)) entry.attr_timeout = 0;
+  if (info.id == kRootDirectoryId &&
+      !mount.hints().walks().TryCacheRoot(mount.GetNamespaceShard().loop().Now()))
+    entry.attr_timeout = 0;
   return entry;
 }
 

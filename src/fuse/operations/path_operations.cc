@@ -193,10 +193,12 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
     request.Reply(fuse_reply_attr, &entry.attr, 0.0);
     co_return Status();
   }
+  if (id == kRootDirectoryId)
+    shard.mount().hints().walks().RemoveUnstartedWalk(request.caller().pid);
   co_await UpdateKernelNamesOfChildren(shard, id);
   if (&shard == &shard.mount().GetNamespaceShard()) {
     std::optional<FileInfo> directory = co_await PrepareOpen(shard, request, id);
-    if (!directory) directory = co_await FindWalkedDirectory(shard, request.caller().pid, id);
+    if (!directory) directory = co_await FindWalkedDirectory(shard, request.caller(), id);
     if (directory && !shard.mount().kernel_directories().HasOutdatedName(*directory)) {
       shard.mount().directories().PrepareReply(*directory, shard.loop().Now());
       const fuse_entry_param entry = MakeEntry(*directory, 0);

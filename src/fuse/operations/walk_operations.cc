@@ -37,31 +37,25 @@ bool ContradictsKernel(Shard& shard, const PathReference& path, const Result<Fil
   return file.ok() && directories.Contains(file->id);
 }
 
-// Whether the kernel has certainly let `caller` pass the directories of `walk`, and will again.
-bool AllowsSearch(Shard& shard, const fuse_ctx& caller, const PathWalk& walk) {
-  const auto allows_search = [&](const FileInfo& directory) {
-    const std::optional<Permissions> newest = shard.mount().directories().Find(directory.id);
-    if (!newest || newest->version != directory.permission_version) return false;
-    if (caller.uid == directory.uid) return (directory.mode & S_IXUSR) != 0;
-    const mode_t bits = caller.gid == directory.gid ? S_IXGRP : S_IXGRP | S_IXOTH;
-    return directory.acl_entries.empty() && (directory.mode & bits) == bits;
-  };
-  return walk.reply.files.size() >= walk.directory_count &&
-         std::ranges::all_of(std::span(walk.reply.files).first(walk.directory_count),
-                             allows_search);
+// Whether the kernel certainly lets `caller` pass `directory`.
+bool AllowsSearch(Shard& shard, const fuse_ctx& caller, const FileInfo& directory) {
+  const std::optional<Permissions> newest = shard.mount().directories().Find(directory.id);
+  if (!newest || newest->version != directory.permission_version) return false;
+  if (caller.uid == directory.uid) return (directory.mode & S_IXUSR) != 0;
+  const mode_t bits = caller.gid == directory.gid ? S_IXGRP : S_IXGRP | S_IXOTH;
+  return directory.acl_entries.empty() && (directory.mode & bits) == bits;
 }
 
-// Rewinds `walk` if the lookup of `path` may begin the kernel's second pass of a rename.
-void RewindIfRepeated(Shard& shard, const fuse_ctx& caller, const PathReference& path,
-                      PathWalk& walk) {
-  if (!walk.IsAtRenameDirectory() || walk.is_repeated || path.base != walk.request.base ||
-      path.path != walk.request.names.front() || !MayDeferCommit(shard, caller.pid) ||
-      !AllowsSearch(shard, caller, walk))
-    return;
+// Whether `walk` may answer the kernel's second pass of a rename.
+bool MayRepeat(Shard& shard, const fuse_ctx& caller, const PathWalk& walk) {
+  if (!walk.IsAtRenameDirectory() || walk.is_repeated || !MayDeferCommit(shard, caller.pid))
+    return false;
   // A repetition that ends early costs the whole call.
-  if (shard.loop().Now() >= walk.reply_time + PathWalks::kMaxAttributeAge / 2) return;
-  walk.is_repeated = true;
-  walk.answered_count = 0;
+  if (shard.loop().Now() >= walk.reply_time + PathWalks::kMaxAttributeAge / 2) return false;
+  return walk.reply.files.size() >= walk.directory_count &&
+         std::ranges::all_of(
+             std::span(walk.reply.files).first(walk.directory_count),
+             [&](const FileInfo& file) { return AllowsSearch(shard, caller, file); });
 }
 
 // Only a lookup of the source right after the repetition shows that it was a second pass. Otherwise
@@ -98,7 +92,42 @@ Task<Status> FetchWalk(Shard& shard, PathWalk& walk) {
     walk.reply.files.push_back(std::move(file));
   }
   walk.reply_time = shard.loop().Now();
+  walk.is_fetched = true;
   co_return Status();
+}
+
+// Returns null unless `call` is likely to look up several names from the root directory on.
+WalkPtr PlanRootWalk(Shard& shard, pid_t thread_id, PathCall call) {
+  const std::string prefix = shard.mount().connection().mount_point + '/';
+  const std::size_t start = call.path.starts_with(prefix) ? prefix.size() : 0;
+  const PathReference first{kRootDirectoryId,
+                            call.path.substr(start, call.path.find('/', start) - start)};
+  const WalkPtr walk = PathWalk::Plan(std::move(call), first);
+  if (walk && WillPrepareOpen(shard, thread_id, *walk)) walk->OmitLastNames();
+  return walk && walk->request.names.size() > 1 ? walk : nullptr;
+}
+
+Task<std::optional<FileInfo>> FindRootDirectory(Shard& shard, fuse_ctx caller) {
+  NamespaceHints& hints = shard.mount().hints();
+  PathWalks& walks = hints.walks();
+  const TimePoint now = shard.loop().Now();
+  const WalkPtr recent = walks.FindRootWalk();
+  if (recent && now < recent->reply_time + kDirectoryAttributeTimeout) co_return recent->reply.base;
+  if (caller.pid == 0 || walks.MayKernelCacheRoot(now) || !shard.link().MayLookUpNames() ||
+      hints.leased_names().Find({kRootDirectoryId}, now)) {
+    co_return std::nullopt;
+  }
+  PathCall call = co_await FetchCall(shard, caller.pid);
+  WalkPtr walk = walks.Take(caller.pid);
+  if (!walk || walk->call != call || !walk->reply.base || !MayRepeat(shard, caller, *walk) ||
+      !AllowsSearch(shard, caller, *walk->reply.base)) {
+    walk = PlanRootWalk(shard, caller.pid, std::move(call));
+    if (!walk) co_return std::nullopt;
+    const Status status = co_await FetchWalk(shard, *walk);
+    if (!status.ok()) co_return std::nullopt;
+  }
+  walks.Add(caller.pid, walk);
+  co_return walk->reply.base;
 }
 
 }  // namespace
@@ -110,7 +139,11 @@ Task<Result<WalkPtr>> SelectWalk(Shard& shard, fuse_ctx caller, PathReference pa
   SF_CO_RETURN_IF_ERROR(co_await ConfirmRepetition(shard, thread_id, path, previous));
   const TimePoint now = shard.loop().Now();
   if (thread_id == 0 || hints.leased_names().Find(path, now)) co_return WalkPtr();
-  if (previous) RewindIfRepeated(shard, caller, path, *previous);
+  if (previous && path.base == previous->request.base &&
+      path.path == previous->request.names.front() && MayRepeat(shard, caller, *previous)) {
+    previous->is_repeated = true;
+    previous->answered_count = 0;
+  }
   const bool may_continue = previous && hints.walks().MayContinue(*previous, path, now);
   // Otherwise the name is probably the last one, or PrepareOpen will look up the next.
   const FileId known_id = shard.mount().kernel_directories().FindId(path);
@@ -128,7 +161,7 @@ Task<Result<WalkPtr>> SelectWalk(Shard& shard, fuse_ctx caller, PathReference pa
 Task<Result<FileInfo>> LookUpInWalk(Shard& shard, pid_t thread_id, WalkPtr walk, PathReference path,
                                     LookupOrigin& origin) {
   PathWalks& walks = shard.mount().hints().walks();
-  const bool is_first = walk && walk->answered_count == 0 && !walk->is_repeated;
+  const bool is_first = walk && !walk->is_fetched;
   if (!walk || (!is_first && (!walks.MayContinue(*walk, path, shard.loop().Now()) ||
                               ContradictsKernel(shard, path, walk->GetNextResult())))) {
     origin.start_time = shard.loop().Now();
@@ -150,22 +183,18 @@ Task<Result<FileInfo>> LookUpInWalk(Shard& shard, pid_t thread_id, WalkPtr walk,
   co_return file;
 }
 
-Task<std::optional<FileInfo>> FindWalkedDirectory(Shard& shard, pid_t thread_id, FileId id) {
+Task<std::optional<FileInfo>> FindWalkedDirectory(Shard& shard, fuse_ctx caller, FileId id) {
+  if (id == kRootDirectoryId) co_return co_await FindRootDirectory(shard, caller);
   PathWalks& walks = shard.mount().hints().walks();
-  if (id == kRootDirectoryId) {
-    const WalkPtr walk = walks.FindRootWalk();
-    const bool is_recent =
-        walk && shard.loop().Now() < walk->reply_time + kDirectoryAttributeTimeout;
-    co_return is_recent ? walk->reply.base : std::nullopt;
-  }
+  const pid_t thread_id = caller.pid;
   const WalkPtr walk = walks.Take(thread_id);
   if (!walk) co_return std::nullopt;
   const std::span<const FileInfo> files =
       std::span(walk->reply.files).first(std::min(walk->answered_count, walk->reply.files.size()));
   const auto directory = std::ranges::find(files, id, &FileInfo::id);
-  // The same relative path could start at that directory in a later call.
+  // The same relative path could start at that directory in a later call. A change through this
+  // mount is no obstacle, since the reply has no timeout.
   const bool may_answer = directory != files.end() && walk->call.is_absolute() &&
-                          !walks.MayHaveChanged({id}, *walk) &&
                           shard.loop().Now() < walk->reply_time + PathWalks::kMaxAttributeAge;
   if (may_answer) {
     const PathCall call = co_await FetchCall(shard, thread_id);

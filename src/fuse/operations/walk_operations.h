@@ -32,7 +32,7 @@ Task<Result<FileInfo>> LookUpInWalk(Shard& shard, pid_t thread_id, PathWalks::Wa
 
 // Returns the attributes for a getattr request, if the thread's current call has fetched them.
 // Those of the root directory may be from any thread's walk, for as long as the kernel would have
-// kept them.
-Task<std::optional<FileInfo>> FindWalkedDirectory(Shard& shard, pid_t thread_id, FileId id);
+// kept them. A request for it may also begin a walk.
+Task<std::optional<FileInfo>> FindWalkedDirectory(Shard& shard, fuse_ctx caller, FileId id);
 
 }  // namespace stripeflow::mount

@@ -72,6 +72,22 @@ TEST(PathWalkTest, OnlyAnAbsentNameOutlastsALongWait) {
   EXPECT_FALSE(walks.MayContinue(MakeWalk({kDirectory, {.id = 3}}), next, now));
 }
 
+TEST(PathWalkTest, AnswersTheFirstNameOnlyIfEveryCallAsksForTheRoot) {
+  PathWalks walks;
+  const auto walk = std::make_shared<PathWalk>(MakeWalk({kDirectory}));
+  walk->answered_count = 0;
+  walk->is_fetched = true;
+  walk->reply.base = FileInfo{.id = kRootDirectoryId};
+  walk->reply_time = kStart + 20ms;
+  walks.Add(1, walk);
+  EXPECT_FALSE(walks.TryCacheRoot(walk->reply_time));
+  EXPECT_TRUE(walks.MayContinue(*walk, kFirst, walk->reply_time));
+  EXPECT_TRUE(walks.TryCacheRoot(kStart + 1min));
+  EXPECT_FALSE(walks.MayContinue(*walk, kFirst, walk->reply_time));
+  walks.RemoveUnstartedWalk(1);
+  EXPECT_FALSE(walks.Take(1));
+}
+
 TEST(PathWalkTest, ADelayedReplyIsKnownToHaveOlderTimes) {
   DirectoryPermissions directories;
   FileInfo older = kDirectory;
