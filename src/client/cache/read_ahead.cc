@@ -97,6 +97,8 @@ Task<bool> ReadAhead::Read(EngineFilePtr file, ReadExtent target, TimePoint dead
     // The reader's own call then bypasses a home that does not answer.
     deadline = std::min(deadline, now + kReadLeaseTerm);
   }
+  // Another engine may have queried the size. The caller's own read then loads the view.
+  if (!engine_.meta.cached_view()) co_return false;
   const bool is_cached = entry != entries_.end() && entry->second.file->HasBlock(extent.offset);
   if (!is_cached && (!ShouldFetch(stream, extent) || file->known_size.size == 0)) co_return false;
   const std::shared_ptr<CachedFile> cached_file = GetFile(file->handle);
