@@ -85,8 +85,12 @@ TEST_F(PathWalkTest, ACallToASlowServiceMakesOneLookupAndSeesEachChange) {
       fs::rename(source, source + ".done");
     }
   };
-  // A separate lookup of the root directory would double the count.
-  ASSERT_TRUE(WaitUntil([&] { return CountLookups(create_files) < 3 * kFileCount; }));
+  const FileDescriptor ancestor = OpenFile(relayed.mount.GetPath("a"), O_RDONLY);
+  const std::jthread changes([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) EXPECT_EQ(::futimens(ancestor.get(), nullptr), 0);
+  });
+  // A separate lookup of the root directory or of the changing ancestor would double the count.
+  ASSERT_TRUE(WaitUntil([&] { return CountLookups(create_files) < 3 * kFileCount; }, 1min));
   for (int round = 0; round < 10; ++round) {
     OpenFile(GetPath("a/b/file"));
     ASSERT_EQ(CallWithAllRegisters(SYS_faccessat, AT_FDCWD, path.c_str()), 0);
