@@ -6,4 +6,4 @@
 
 **Fix.** An engine without a view does not read ahead. The caller's own read loads the view.
 
-**Test.** That test, under load. There is no deterministic one.
+**Test.** `NewMountTest.ConcurrentFirstReadsSucceed`.
