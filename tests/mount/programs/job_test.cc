@@ -389,6 +389,7 @@ TEST_F(BufferedJobTest, TheDroppedWritesOfAKilledChildFailTheJob) {
   const CommandResult result =
       RunCommand({STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "sh", "-c", script});
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+  cluster().Up();  // The mount stops only once it has marked the file, which needs both witnesses.
 }
 
 // The kernel sends no flush request when io_uring drops a registered file.
