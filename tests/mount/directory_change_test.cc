@@ -48,6 +48,15 @@ TEST_F(DirectoryChangeTest, StatShowsAnotherMountsChangeBesideOtherStats) {
     ASSERT_EQ(::utimensat(AT_FDCWD, GetSecondPath("directory").c_str(), times, 0), 0);
     ASSERT_EQ(GetAttributes(seconds % 2 == 0 ? path : path + "/").st_mtime, seconds);
   }
+  timespec previous_time = GetAttributes(path).st_mtim;
+  for (int index = 0; index < 500; ++index) {
+    const std::string link_path = GetSecondPath("directory/" + std::to_string(index));
+    ASSERT_EQ(::symlink("target", link_path.c_str()), 0);
+    const timespec time = GetAttributes(path).st_mtim;
+    ASSERT_TRUE(time.tv_sec != previous_time.tv_sec || time.tv_nsec != previous_time.tv_nsec)
+        << "index=" << index;
+    previous_time = time;
+  }
 }
 
 }  // namespace

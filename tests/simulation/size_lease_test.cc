@@ -76,6 +76,7 @@ TEST_P(SizeLeaseTest, AChangeRecallsTheLeaseAndDoesNotWaitForItsExpiry) {
     for (const auto& change : ListChanges(writer_index)) {
       const Result<LeasedSize> leased = LeaseSize();
       ASSERT_TRUE(leased.ok()) << leased.status().message();
+      EXPECT_EQ(leased->size, scenario_.GetSize(file_, 0));
       change();
       EXPECT_TRUE(*leased->is_recalled);
       EXPECT_LT(GetTime(), leased->expiry);
