@@ -49,6 +49,7 @@ void DispatchBarrier::OrderRequest(std::size_t reader_index, const fuse_in_heade
   if (request.opcode != FUSE_WRITE && request.opcode != FUSE_IOCTL) return;
   // An ioctl may be the preload library's write. Its thread sends nothing before the reply.
   if (request.opcode == FUSE_WRITE) reader.write_id = id;
+  reader.caller_id = request.pid;
   const auto has_earlier_ids = [&] { return missing_ids_.empty() || *missing_ids_.begin() > id; };
   if (!state_changed_.wait_for(lock, kMissingRequestTimeout, has_earlier_ids)) {
     WaitForCopies(lock);
@@ -56,8 +57,9 @@ void DispatchBarrier::OrderRequest(std::size_t reader_index, const fuse_in_heade
     state_changed_.notify_all();
   }
   state_changed_.wait(lock, [&] {
-    return std::ranges::none_of(
-        readers_, [&](const Reader& other) { return other.write_id != 0 && other.write_id < id; });
+    return std::ranges::none_of(readers_, [&](const Reader& other) {
+      return other.write_id != 0 && other.write_id < id && other.caller_id == request.pid;
+    });
   });
 }
 

@@ -40,6 +40,7 @@ class DispatchBarrier {
     // That of the last OrderRequest, and the id of its write until EndRead. They need `mutex_`.
     std::uint64_t ordered_step_count = 0;
     std::uint64_t write_id = 0;
+    std::uint32_t caller_id = 0;  // The thread of that write.
   };
 
   void RecordRequestId(std::uint64_t id);
