@@ -147,4 +147,4 @@ Against the [baseline](baseline.md), through the C API: 256 processes on 16 disk
 | 4 MiB calls, 6 GiB | 1,327, 1,370, 1,382 | 1,360, 1,453, 1,455 | 1,394, 1,379, 1,435 | 1,607, 1,608, 1,608 |
 | Strided, 1 GiB | 754, 753, 776 | 776, 822, 831 | 735, 689, 647 | 1,480, 1,544, 1,555 |
 
-A first attempt filled the disks to 99%. Release 0.5.0 completed that twice, while 851343e0 and each later build got `ENOSPC` on one server. That was not traced.
+A first attempt filled the disks to 99%. Release 0.5.0 completed that twice, while 851343e0 and each later build got `ENOSPC` on one server. [A later fix](bugs/repair-makes-neighbors-slow-and-others-full.md) ended that in the simulator.

@@ -1,9 +1,28 @@
-# A checkpoint to 95% can get `ENOSPC` beside the repair of an emptied disk (open)
+# One disk got `ENOSPC` while the others had room
 
-**Found by** other seeds of `CheckpointSpaceTest`, with `EmptiedDisk` on 4 hosts of 4 disks: 3 of 40 at 851343e0, and 1 of 59 at f8f4d004. The test's own seed passes.
+**Found by** other seeds of `CheckpointSpaceTest`, with `EmptiedDisk` on 4 hosts of 4 disks, and by a benchmark that filled a healthy cluster to 99%.
 
-**Symptom.** In the last tenth of the checkpoint, ten disks were full, with all that they could borrow. Five others had 18% free. Only those five had handed data off.
+**Symptom.** In the last calls of a checkpoint to 95%, one to ten disks were full, and two to five had a fifth free. At 99%, one disk was full without any fault.
 
-**Cause,** inferred from those counts. The repair's reads made five servers slow at once. A slow server gets no parity, and at most a third of the servers count as overfull, so the other ten took all of it.
+**Causes,** from a trace of each server's comparisons in three failing seeds.
 
-**Not tried.** A server could stop reporting itself slow once its peers have nearly used what they may borrow, or a full home could hand its data off.
+1. A server borrowed from its reserve only for a peer that it had seen down, or whose delegate it had been. The emptied disk had restarted between two views, and the disks that its repair made slow had
+   few delegates. Of the two servers that failed first in two seeds, neither knew of any lagging peer. In the third, it knew of one of five.
+2. Holders are random, and a server turns parity away only after an excess of 1/64 has lasted 2 s. Nothing allowed for the excess that it gains until then.
+
+**Fix.** A server also watches each peer that reports itself slow in a comparison, or that has a pending repair in the view. It may exceed its limit by what half of its peers both hold less and have free,
+up to 1/32 of its disk. Peers that are not nearly full do not count, since they are probably not in the same files.
+
+| Simulated | Seeds that failed before | After |
+|---|---|---|
+| `EmptiedDisk`, 4 hosts of 4 disks, 95% | 3 of 60 | 0 of 200 |
+| 16 healthy hosts, 99% | 20 of 20 | 0 of 20 |
+
+The two parts were not measured separately, and the benchmark was not repeated. Why release 0.5.0 passed it was not traced.
+
+**Rejected without building.** A full home could hand its data off. It would pull that back into its reserve when idle, which equals borrowing, and nothing would bound the size of its shard.
+
+**Cost.** The peers can later fill the room that an excess has borrowed. Up to half of the servers have then used the margin of 1/32 that the reserve leaves after a rebuild.
+A cluster without a reserve has nothing to borrow.
+
+**Tests.** `CheckpointSpaceTest`, with `Healthy`, and with `EmptiedDisk` and `STRIPEFLOW_SPACE_SEEDS=60`.

@@ -19,9 +19,10 @@ enum class Fault : std::uint8_t {
   kReturningDisk,
   kReturningHost,
   kAddedHost,
+  kNone,
 };
 constexpr std::array kFaultNames = {"LostDisk",      "LostHost",      "EmptiedDisk", "SlowDisk",
-                                    "ReturningDisk", "ReturningHost", "AddedHost"};
+                                    "ReturningDisk", "ReturningHost", "AddedHost",   "Healthy"};
 
 struct Plan {
   std::uint32_t host_count = 0;
@@ -164,6 +165,8 @@ class Rotation {
         case Fault::kAddedHost:
           AddHost();
           break;
+        case Fault::kNone:
+          break;
       }
     }
     if (plan_.fault >= Fault::kReturningDisk) WaitUntilProtected();
@@ -198,17 +201,35 @@ class Rotation {
   std::vector<TrackedFile*> files_;
 };
 
-// STRIPEFLOW_SPACE_SEEDS=N adds N random plans.
-std::vector<Plan> ListPlans() {
+// STRIPEFLOW_SPACE_SEEDS=N adds N random plans, and N seeds of each fixed plan as Repeated/*.
+std::uint64_t GetEndSeed() {
+  const char* seed_count = std::getenv("STRIPEFLOW_SPACE_SEEDS");
+  return 2 + (seed_count != nullptr ? std::stoull(seed_count) : 0);
+}
+
+std::vector<Plan> ListFixedPlans() {
   std::vector<Plan> plans;
   for (std::size_t index = 0; index < kFaultNames.size(); ++index) {
     const auto fault = static_cast<Fault>(index);
     plans.push_back({.host_count = 8, .disk_count = 2, .fault = fault, .fault_fraction = 0.2});
     plans.push_back({.host_count = 4, .disk_count = 4, .fault = fault, .fault_fraction = 0.7});
   }
-  const char* seed_count = std::getenv("STRIPEFLOW_SPACE_SEEDS");
-  const std::uint64_t end_seed = 2 + (seed_count != nullptr ? std::stoull(seed_count) : 0);
-  for (std::uint64_t seed = 2; seed < end_seed; ++seed) {
+  plans.push_back(
+      {.host_count = 16, .disk_count = 1, .fault = Fault::kNone, .fill_fraction = 0.99});
+  return plans;
+}
+
+std::vector<Plan> ListRepeatedPlans() {
+  std::vector<Plan> plans;
+  for (Plan plan : ListFixedPlans()) {
+    for (plan.seed = 2; plan.seed < GetEndSeed(); ++plan.seed) plans.push_back(plan);
+  }
+  return plans;
+}
+
+std::vector<Plan> ListPlans() {
+  std::vector<Plan> plans = ListFixedPlans();
+  for (std::uint64_t seed = 2; seed < GetEndSeed(); ++seed) {
     std::mt19937_64 random(seed);
     Plan& plan = plans.emplace_back(Plan{.seed = seed});
     plan.host_count = 3 + random() % 8;
@@ -223,6 +244,8 @@ std::vector<Plan> ListPlans() {
 
 class CheckpointSpaceTest : public testing::TestWithParam<Plan> {};
 INSTANTIATE_TEST_SUITE_P(, CheckpointSpaceTest, testing::ValuesIn(ListPlans()),
+                         [](const auto& test) { return DescribePlan(test.param); });
+INSTANTIATE_TEST_SUITE_P(Repeated, CheckpointSpaceTest, testing::ValuesIn(ListRepeatedPlans()),
                          [](const auto& test) { return DescribePlan(test.param); });
 
 TEST_P(CheckpointSpaceTest, CheckpointsFit) { Rotation(GetParam()).Run(); }

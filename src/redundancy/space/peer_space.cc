@@ -90,13 +90,14 @@ Task<bool> PeerSpace::CheckShortage() {
 Task<> PeerSpace::Compare() {
   std::vector<Sample> samples = co_await FetchSamples(ChoosePeers());
   for (const Sample& sample : samples) {
-    const std::uint64_t own_bytes = sample.own_space.used_bytes;
-    const std::uint64_t lag_bytes = own_bytes - std::min(own_bytes, sample.space.used_bytes);
+    // This server may never be its delegate, and still gets a larger share of the parity.
+    if (sample.is_slow) reserve_.NoteLaggingServer(sample.server);
     const SpaceStatus& space = sample.space;
     reserve_.RecordLag(sample.server,
-                       std::min(lag_bytes, space.available_bytes + space.reserved_bytes),
+                       std::min(sample.GetLag(), space.available_bytes + space.reserved_bytes),
                        space.available_bytes);
   }
+  reserve_.RecordExcess(ComputeCoveredExcess(SelectPool(samples)));
   reserve_.UpdateLimit();
   // The free space of a lagging server is of no use to new stripes, but is borrowed instead.
   std::erase_if(samples,
@@ -109,8 +110,8 @@ Task<> PeerSpace::Compare() {
   const bool was_short = self != nullptr && self->is_short_of_space;
   is_short_ = IsShortOfSpace(space, mean_bytes, was_short);
   const TimePoint now = context_.loop.Now();
-  excess_time_ =
-      ExceedsMostPeers(samples) ? std::optional(excess_time_.value_or(now)) : std::nullopt;
+  excess_time_ = ExceedsMostPeers(SelectPool(samples)) ? std::optional(excess_time_.value_or(now))
+                                                       : std::nullopt;
   const Duration min_duration = reserve_.HasWatchedServer() ? Duration() : kMinExcessDuration;
   is_overfull_ = (is_short_ && was_short) || (excess_time_ && now - *excess_time_ >= min_duration);
 }
@@ -135,11 +136,32 @@ Task<std::vector<PeerSpace::Sample>> PeerSpace::FetchSamples(std::vector<ServerI
     const StatusRequest request;
     const Result<ServerStatus> status =
         co_await context_.peers.Call(servers[index], request, kStatusTimeout);
-    if (status.ok() && status->space.capacity_bytes != 0)
-      samples.push_back({servers[index], status->space, context_.store.GetStatistics()});
+    if (!status.ok() || status->space.capacity_bytes == 0) co_return;
+    samples.push_back({servers[index], status->space, context_.store.GetStatistics(),
+                       status->writes.load.IsSlow()});
   };
   co_await ForEachConcurrently(servers.size(), 4 * kMaxSampleCount, add_sample);
   co_return samples;
+}
+
+std::vector<PeerSpace::Sample> PeerSpace::SelectPool(std::vector<Sample> samples) const {
+  const ClusterView& view = context_.peers.view();
+  const PoolId pool = view.GetPool(context_.server_id());
+  std::erase_if(samples, [&](const Sample& sample) { return view.GetPool(sample.server) != pool; });
+  return samples;
+}
+
+// The median, so that the servers which borrow are no more than those which leave room for it. A
+// much emptier peer is not in the same files, and their rebuild could not use its room.
+std::uint64_t PeerSpace::ComputeCoveredExcess(const std::vector<Sample>& samples) {
+  std::vector<std::uint64_t> sizes;
+  sizes.reserve(samples.size());
+  for (const Sample& sample : samples) {
+    const SpaceStatus& space = sample.space;
+    sizes.push_back(IsNearlyFull(space) ? std::min(sample.GetLag(), space.available_bytes) : 0);
+  }
+  std::ranges::sort(sizes);
+  return sizes.empty() ? 0 : sizes[(sizes.size() - 1) / 2];
 }
 
 // A disk that is only smaller or larger than the others has no excess. At most about a third of the
@@ -147,8 +169,8 @@ Task<std::vector<PeerSpace::Sample>> PeerSpace::FetchSamples(std::vector<ServerI
 bool PeerSpace::ExceedsMostPeers(const std::vector<Sample>& samples) const {
   const ClusterView& view = context_.peers.view();
   std::vector<double> excesses;
-  for (const auto& [server, space, own] : samples) {
-    if (view.GetPool(server) != view.GetPool(context_.server_id())) continue;
+  excesses.reserve(samples.size());
+  for (const auto& [server, space, own, is_slow] : samples) {
     excesses.push_back(std::min(1.0 * own.used_bytes - space.used_bytes,
                                 1.0 * space.available_bytes + space.reserved_bytes -
                                     own.available_bytes - own.withheld_bytes));

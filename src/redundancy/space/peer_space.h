@@ -27,6 +27,12 @@ class PeerSpace {
     ServerId server = kNoServer;
     SpaceStatus space;
     StoreStatistics own_space;  // When the reply arrived.
+    bool is_slow = false;
+
+    // How much less the peer holds than this server.
+    std::uint64_t GetLag() const {
+      return own_space.used_bytes - std::min(own_space.used_bytes, space.used_bytes);
+    }
   };
 
   // Takes `file` as a sample of those that have grown by `added_bytes`, and then compares.
@@ -35,6 +41,10 @@ class PeerSpace {
   std::vector<ServerId> ChoosePeers() const;
   // Leaves out the servers that do not answer.
   Task<std::vector<Sample>> FetchSamples(std::vector<ServerId> servers);
+  // Leaves out the servers of other pools.
+  std::vector<Sample> SelectPool(std::vector<Sample> samples) const;
+  // The argument of ReserveKeeper::RecordExcess.
+  static std::uint64_t ComputeCoveredExcess(const std::vector<Sample>& samples);
   bool ExceedsMostPeers(const std::vector<Sample>& samples) const;
   // Its available space includes what this server may borrow.
   SpaceStatus GetOwnSpace() const;

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinWatchDuration = 1min;
 // More are down only in an outage of the cluster, which leaves them all equally full.
 constexpr std::size_t kMaxWatchedCount = 64;
+// Of the capacity. The peers can still fill the room that an excess has borrowed, so it is at most
+// the margin that the reserve leaves after a rebuild.
+constexpr double kMaxExcessFraction = 1.0 / 32;
 
 ClusterView RestrictView(ClusterView view, const Function<bool(const ServerInfo&)>& is_kept) {
   std::erase_if(view.servers, [&](const ServerInfo& server) { return !is_kept(server); });
@@ -90,6 +93,8 @@ double ReserveKeeper::ComputeFraction(const ClusterView& view, const StoreStatis
 void ReserveKeeper::UpdateLags(const ClusterView& view, const StoreStatistics& space) {
   for (const ServerInfo& server : view.servers) {
     if (server.HasLiveDisk()) seen_servers_.insert(server.id);
+    // A disk can be replaced between two views.
+    if (server.HasLiveDisk() && server.needs_repair) NoteLaggingServer(server.id);
     // One that has not been seen is probably starting together with this one.
     if (server.HasLiveDisk() || (!server.IsActing() && !seen_servers_.contains(server.id)) ||
         server.shard.is_evacuating) {
@@ -136,8 +141,10 @@ double ReserveKeeper::ComputeBorrowedFraction(const ClusterView& view, double ca
   // GetClientFraction allows for an absent disk, but not for the narrower groups that relieve the
   // rest of its domain.
   if (acting_lag != 0) lags.push_back(acting_lag);
-  return std::max(GetBorrowedFraction(view, client_fraction_, lags),
-                  std::min(neighbor_fraction, GetMaxBorrowedFraction(client_fraction_)));
+  const double lag_fraction =
+      std::max(GetBorrowedFraction(view, client_fraction_, lags), neighbor_fraction);
+  return std::min(lag_fraction + std::min(excess_bytes_ / capacity, kMaxExcessFraction),
+                  GetMaxBorrowedFraction(client_fraction_));
 }
 
 void ReserveKeeper::NoteLaggingServer(ServerId server) {

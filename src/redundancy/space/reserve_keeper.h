@@ -27,6 +27,9 @@ class ReserveKeeper {
   // `server` holds `lag_bytes` less than this one, and has room for them. `available_bytes` are
   // below its limit.
   void RecordLag(ServerId server, std::uint64_t lag_bytes, std::uint64_t available_bytes);
+  // Half of the peers hold at least `size` bytes less than this server, and have room for them
+  // below their limits. The random choice of holders causes that without any fault.
+  void RecordExcess(std::uint64_t size) { excess_bytes_ = size; }
   // Files like that with `layout` have stored `size` bytes here. Their rebuild cannot use the room
   // of a server outside their set, so nothing is borrowed from it for them.
   void NoteGrowth(const Layout& layout, std::uint64_t size);
@@ -63,6 +66,7 @@ class ReserveKeeper {
   // What may be in files that span pools: the lowest use since the start or the last division.
   std::uint64_t spanning_bytes_ = UINT64_MAX;
   std::map<ServerId, Lag> lags_;
+  std::uint64_t excess_bytes_ = 0;
   std::set<ServerId> seen_servers_;  // With a live disk.
   double client_fraction_ = 0;
   double borrowed_fraction_ = 0;
