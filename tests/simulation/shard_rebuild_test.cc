@@ -137,5 +137,34 @@ TEST_F(ShardRebuildTest, LightLoadAtMostHalvesTheRateOfARebuild) {
   EXPECT_LT(rebuild_seconds, 2 * idle_seconds);
 }
 
+TEST_F(ShardRebuildTest, RareReadsAtMostHalveTheRateOfARebuildOfSmallFiles) {
+  TrackedFile* file = nullptr;
+  for (std::size_t index = 0; index < 10 * kFileCount; ++index) {
+    file = &CreateFile(fmt::format("/file-{}", index));
+    scenario_.Write(*file, {0, kRowSize / 4});
+  }
+  scenario_.Write(*file, {0, kRowSize});
+  // The round trips of the passes then limit the rebuild.
+  scenario_.fabric().options().min_delay = scenario_.fabric().options().max_delay = 5ms;
+  const auto measure_rebuild = [&](bool has_reader) {
+    const auto run_until = [&](bool ShardState::*flag) {
+      for (int count = 0; count < 400 && !(GetShard().*flag); ++count) {
+        if (has_reader) scenario_.Read(*file, {0, kRowSize});
+        scenario_.RunFor(100ms);
+      }
+    };
+    scenario_.servers()[0]->CutPower();
+    run_until(&ShardState::is_rebuild_due);
+    const Duration duration = scenario_.MeasureTime([&] { run_until(&ShardState::is_rebuilt); });
+    EXPECT_TRUE(GetShard().is_rebuilt);
+    return duration / 1ms;
+  };
+  const std::int64_t idle_ms = measure_rebuild(/*has_reader=*/false);
+  scenario_.RepairDisk(*scenario_.servers()[0], {});
+  scenario_.RunFor(30s);
+  const std::int64_t loaded_ms = measure_rebuild(/*has_reader=*/true);
+  EXPECT_LT(loaded_ms, 2 * idle_ms);
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation

@@ -113,15 +113,22 @@ void PassScheduler::Ticket::NotifyFirstWaiter() {
   if (!pool_.waiters.empty()) pool_.waiters.front()->slot_check_needed.NotifyAll();
 }
 
-// The first waiter inherits the highest share, so that it does not delay a more urgent request.
+double PassScheduler::Ticket::MeasureShare() {
+  // A pass mostly waits for round trips, so its duration does not show what it takes from clients.
+  if (entry_->is_repair && scheduler_.disk_share_.MeasureLoad() != ClientLoad::kNeedsFewerCopies)
+    return 1;
+  // The first waiter inherits the highest share, so that it does not delay a more urgent request.
+  return scheduler_.context_.throttle.GetShare(
+      std::ranges::max(pool_.waiters, {}, &Entry::share)->share);
+}
+
 bool PassScheduler::Ticket::HasFreeSlot(std::size_t server_count) {
   const TimePoint now = scheduler_.context_.loop.Now();
   const auto is_free = [now](const Slot& slot, double share) {
     return slot.end_time && now >= Throttle::GetResumeTime(slot.start_time, *slot.end_time, share);
   };
   pool_.slots.remove_if([&](const Slot& slot) { return is_free(slot, Throttle::kMinShare); });
-  const double share = scheduler_.context_.throttle.GetShare(
-      std::ranges::max(pool_.waiters, {}, &Entry::share)->share);
+  const double share = MeasureShare();
   const auto occupied_count =
       std::ranges::count_if(pool_.slots, [&](const Slot& slot) { return !is_free(slot, share); });
   return occupied_count < std::ceil(share * std::max(kMinSlotCount, server_count));

@@ -7,6 +7,7 @@
 
 #include "protocol/peer_messages.h"
 #include "redundancy/context.h"
+#include "redundancy/failover/copy_pacing.h"
 
 namespace stripeflow {
 
@@ -49,6 +50,8 @@ class PassScheduler {
     void ReserveScope();
     std::shared_ptr<Entry> FindConflict() const;
     void NotifyFirstWaiter();
+    // The part of the time in which each slot may run a pass.
+    double MeasureShare();
     bool HasFreeSlot(std::size_t server_count);
 
     PassScheduler& scheduler_;
@@ -59,10 +62,11 @@ class PassScheduler {
     std::optional<std::list<Slot>::iterator> slot_;
   };
 
-  explicit PassScheduler(RedundancyContext& context) : context_(context) {}
+  explicit PassScheduler(RedundancyContext& context) : context_(context), disk_share_(context) {}
 
  private:
   RedundancyContext& context_;
+  DiskShareMeter disk_share_;
   std::uint64_t ticket_count_ = 0;
   // The locks, and the waiting requests that have reserved their scope.
   std::multimap<FileId, std::shared_ptr<Entry>> entries_;
