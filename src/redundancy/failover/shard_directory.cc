@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kLoadWaitTimeout = 1s;
 // The memory of a bucket without entries, in entries.
 constexpr std::size_t kBucketOverhead = 8;
+// The cache has one file without buckets for this many entries.
+constexpr std::size_t kEntryCountPerIdleFile = 4;
+// Fewer freed entries in a bucket cost less than its next load.
+constexpr std::size_t kMinStaleEntryCount = 16;
 // A longer range, as in a search for data, is mostly empty.
 constexpr std::uint64_t kMaxBucketCountPerRange = 64;
 constexpr std::uint32_t kUnlimitedCount = std::numeric_limits<std::uint32_t>::max();
@@ -31,7 +35,8 @@ bool LacksGroup(const FragmentEntry& entry) { return entry.fragment.holder_hint 
 
 }  // namespace
 
-// With the default page size, a bucket has 64 chunks and the cache 524,288 entries.
+// With the default page size, a bucket has 64 chunks, and the cache 524,288 entries and 131,072
+// files without a bucket.
 ShardDirectory::ShardDirectory(Network& network, MetaClient& meta, const RedundancyOptions& options,
                                const ClusterView& view)
     : loop_(meta.loop()),
@@ -49,6 +54,8 @@ void ShardDirectory::UpdateView(const ClusterView& view) {
                                                     : earlier->incarnation != current->incarnation;
   };
   const bool has_any_restart = std::ranges::any_of(view.servers, has_restarted, &ServerInfo::id);
+  if (!has_any_restart && view.servers.size() == lister_.view().servers.size())
+    return lister_.UpdateView(view);
   // A server that is back has copies and groups that the cached listings of its files lack.
   std::set<FileId> outdated_files;
   for (const auto& [id, file] : files_) {
@@ -57,11 +64,11 @@ void ShardDirectory::UpdateView(const ClusterView& view) {
       outdated_files.insert(id);
   }
   lister_.UpdateView(view);
-  for (const FileId file : outdated_files) EraseBuckets(file);
+  for (const FileId file : outdated_files) EraseFile(file);
 }
 
 void ShardDirectory::DropCache() {
-  while (!buckets_.empty()) EraseBucket(buckets_.begin()->first);
+  while (!files_.empty()) EraseFile(files_.begin()->first);
 }
 
 Task<Result<FileState>> ShardDirectory::GetFileState(FileId file) {
@@ -114,6 +121,7 @@ Task<Result<std::vector<StoredFragment>>> ShardDirectory::ListFragments(FileId f
     entries.merge(listing.entries);
     query.keys.start = listing.end;
   }
+  EraseStaleBuckets(file, entries, start, query.keys.start);
   co_await AnnounceNewCopies(file, entries);
   if (loaded->state.is_deleted) entries.clear();
   // A cached copy is not announced again.
@@ -179,28 +187,28 @@ void ShardDirectory::UpdateFile(FileId file, const FileState& update) {
   if (found != files_.end()) found->second->state.Merge(update);
   if (!update.migration.IsSealed()) return;
   // The disks have every write that can still be acknowledged, even if its location is not here.
-  EraseBuckets(file);
+  EraseFile(file);
 }
 
-void ShardDirectory::EraseBuckets(FileId file) {
+void ShardDirectory::EraseFile(FileId file) {
   for (auto bucket = buckets_.lower_bound({file, 0});
        bucket != buckets_.end() && bucket->first.first == file;) {
     EraseBucket(bucket++->first);
   }
+  if (const auto erased = files_.extract(file)) idle_files_.erase(erased.mapped()->idle_position);
 }
 
 ShardDirectory::BucketPtr ShardDirectory::GetBucket(BucketKey key) {
-  if (const auto found = buckets_.find(key); found != buckets_.end()) {
-    use_order_.splice(use_order_.end(), use_order_, found->second->use_position);
-    return found->second;
-  }
+  if (const auto found = buckets_.find(key); found != buckets_.end()) return found->second;
   EvictBuckets();
   const auto [file, loads_file] = files_.try_emplace(key.first);
   if (loads_file) file->second = std::make_shared<File>(loop_);
   BucketPtr bucket = buckets_[key] = std::make_shared<Bucket>(loop_);
   bucket->file = file->second;
-  ++bucket->file->bucket_count;
-  bucket->use_position = use_order_.insert(use_order_.end(), key);
+  if (bucket->file->bucket_count++ == 0 && !loads_file)
+    idle_files_.erase(bucket->file->idle_position);
+  bucket->key_index = bucket_keys_.size();
+  bucket_keys_.push_back(key);
   entry_count_ += kBucketOverhead;
   loads_.Spawn(RunLoad(key, bucket, loads_file));
   return bucket;
@@ -227,7 +235,7 @@ Task<> ShardDirectory::RunLoad(BucketKey key, BucketPtr bucket, bool loads_file)
     status = MakeError(kRetryError, "a server restarted while file={} was listed", key.first);
   } else if (!status.ok()) {
     status = Status(kRetryError, status.message());
-    EraseBucket(key);
+    loads_file ? EraseFile(key.first) : EraseBucket(key);
   }
   if (loads_file) {
     bucket->file->outcome = status;
@@ -312,6 +320,29 @@ void ShardDirectory::AddListedEntries(FileId file, const FragmentMap& entries) {
   }
 }
 
+// A fragment's home frees it before its delegate does, so a listing in between caches it again. No
+// pass frees it a second time. Erasing only that entry could hide a copy which a concurrent listing
+// has found, whereas a bucket can be dropped at any time.
+void ShardDirectory::EraseStaleBuckets(FileId file, const FragmentMap& entries, WindowBound start,
+                                       WindowBound end) {
+  const FragmentKey start_key = start.ToKey(shard_);
+  const FragmentKey end_key = end.ToKey(shard_);
+  const BucketKey last_key(file, end_key.offset / bucket_size_);
+  for (auto next = buckets_.lower_bound({file, start_key.offset / bucket_size_});
+       next != buckets_.end() && next->first <= last_key;) {
+    const auto& [key, bucket] = *next++;
+    const FragmentMap& cached = bucket->entries;
+    std::size_t listed_count = 0;
+    std::size_t stale_count = 0;
+    for (auto entry = cached.lower_bound(start_key);
+         entry != cached.end() && entry->first < end_key; ++entry) {
+      ++(entries.contains(entry->first) ? listed_count : stale_count);
+    }
+    if (bucket->outcome && stale_count >= std::max(listed_count, kMinStaleEntryCount))
+      EraseBucket(key);
+  }
+}
+
 void ShardDirectory::AddEntry(Bucket& bucket, const FragmentEntry& entry) {
   entry_count_ -= bucket.entries.size();
   MergeEntry(bucket.entries, entry);
@@ -336,15 +367,26 @@ std::vector<ShardDirectory::Bucket*> ShardDirectory::PrepareBuckets(FileId file,
 void ShardDirectory::EraseBucket(BucketKey key) {
   const BucketPtr bucket = std::move(buckets_.extract(key).mapped());
   entry_count_ -= bucket->entries.size() + kBucketOverhead;
-  use_order_.erase(bucket->use_position);
-  if (--bucket->file->bucket_count == 0) files_.erase(key.first);
+  const BucketKey moved_key = bucket_keys_[bucket->key_index] = bucket_keys_.back();
+  bucket_keys_.pop_back();
+  if (moved_key != key) buckets_.at(moved_key)->key_index = bucket->key_index;
+  if (--bucket->file->bucket_count == 0)
+    bucket->file->idle_position = idle_files_.insert(idle_files_.end(), key.first);
 }
 
+// At random: a job visits its files in turn, so the least recently used bucket is needed next.
 void ShardDirectory::EvictBuckets() {
-  for (auto key = use_order_.begin(); key != use_order_.end() && entry_count_ > max_entry_count_;) {
-    const BucketKey candidate = *key++;
-    if (buckets_.at(candidate)->outcome) EraseBucket(candidate);
+  for (std::size_t loading_count = 0;
+       entry_count_ > max_entry_count_ && loading_count < bucket_keys_.size();) {
+    const BucketKey candidate = bucket_keys_[loop_.GenerateRandom() % bucket_keys_.size()];
+    if (buckets_.at(candidate)->outcome) {
+      EraseBucket(candidate);
+    } else {
+      ++loading_count;
+    }
   }
+  while (idle_files_.size() > max_entry_count_ / kEntryCountPerIdleFile)
+    EraseFile(idle_files_.front());
 }
 
 }  // namespace stripeflow

@@ -53,18 +53,19 @@ class ShardDirectory {
     FileState state;
     std::uint64_t max_span = 0;  // How far before a range an overlapping fragment can start.
     std::size_t bucket_count = 0;
+    std::list<FileId>::iterator idle_position;  // Valid while `bucket_count` is 0.
   };
   // The fragments that have bytes in, or on both sides of, one fixed range of local offsets.
   struct Bucket : Loadable {
     using Loadable::Loadable;
     std::shared_ptr<File> file;
     FragmentMap entries;
-    std::list<BucketKey>::iterator use_position;
+    std::size_t key_index = 0;  // In `bucket_keys_`.
   };
   using BucketPtr = std::shared_ptr<Bucket>;
 
-  // Starts the load of a bucket that is not cached. A file is cached for as long as one of its
-  // buckets is, and the first of them also loads its state.
+  // Starts the load of a bucket that is not cached. The first of a file also loads its state, which
+  // takes a lookup and a scan of all its keys. The file therefore outlasts its buckets.
   BucketPtr GetBucket(BucketKey key);
   Task<Result<std::shared_ptr<File>>> GetLoadedFile(FileId file);
   Task<Status> WaitForLoad(Loadable& loadable, FileId file);
@@ -78,11 +79,14 @@ class ShardDirectory {
   // Await it right before AddListedEntries.
   Task<> AnnounceNewCopies(FileId file, const FragmentMap& entries);
   void AddListedEntries(FileId file, const FragmentMap& entries);
+  // `entries` is a complete listing of the keys from `start` to `end`.
+  void EraseStaleBuckets(FileId file, const FragmentMap& entries, WindowBound start,
+                         WindowBound end);
   void AddEntry(Bucket& bucket, const FragmentEntry& entry);
   // The cached buckets that the fragment belongs to. It raises the file's `max_span`.
   std::vector<Bucket*> PrepareBuckets(FileId file, const Fragment& fragment);
   void EraseBucket(BucketKey key);
-  void EraseBuckets(FileId file);
+  void EraseFile(FileId file);
   void EvictBuckets();
 
   EventLoop& loop_;
@@ -94,7 +98,8 @@ class ShardDirectory {
   ShardLister lister_;
   std::map<FileId, std::shared_ptr<File>> files_;
   std::map<BucketKey, BucketPtr> buckets_;
-  std::list<BucketKey> use_order_;                             // Least recently used first.
+  std::vector<BucketKey> bucket_keys_;                         // In no order.
+  std::list<FileId> idle_files_;                               // Without a bucket; oldest first.
   std::list<std::pair<FileId, FragmentMap>> concurrent_puts_;  // One for each ListUncached.
   std::size_t entry_count_ = 0;
   TaskScope loads_;
