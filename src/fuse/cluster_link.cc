@@ -19,11 +19,13 @@ Status ConvertFenceError(Status status) {
 }
 
 ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& options,
-                         LeasedNames& leased_names, std::function<bool()> fence)
+                         LeasedNames& leased_names, WriteIntentTable& write_intents,
+                         std::function<bool()> fence)
     : loop_(loop),
       timeout_(options.timeout),
       meta_(loop, network, {.secret = options.cluster_key}, options.meta_addresses),
       leased_names_(leased_names),
+      write_intents_(write_intents),
       lookups_(loop, std::bind_front(&ClusterLink::SendLookup, this)),
       session_(meta_, GetOwnProcessIdentity()),
       helpers_(loop, options.shard_count - 1),

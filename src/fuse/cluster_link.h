@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "client/engine.h"
 #include "fuse/access/permissions.h"
+#include "fuse/data/write_intent_table.h"
 #include "fuse/mount_options.h"
 #include "fuse/names/leased_names.h"
 #include "fuse/names/shared_lookups.h"
@@ -25,12 +26,14 @@ class ClusterLink {
  public:
   // `fence` is as in EngineOptions.
   ClusterLink(EventLoop& loop, Network& network, const MountOptions& options,
-              LeasedNames& leased_names, std::function<bool()> fence = nullptr);
+              LeasedNames& leased_names, WriteIntentTable& write_intents,
+              std::function<bool()> fence = nullptr);
 
   EventLoop& loop() { return loop_; }
   MetaClient& meta() { return meta_; }
   FormatGate& formats() { return formats_; }
   MetaSession& session() { return session_; }
+  WriteIntentTable& write_intents() { return write_intents_; }
   ClientEngine& engine() { return engine_; }
   internal::HelperThreads& helpers() { return helpers_; }
   TimePoint GetDeadline() const { return loop_.Now() + timeout_; }
@@ -91,6 +94,7 @@ class ClusterLink {
   MetaClient meta_;
   FormatGate formats_{meta_};
   LeasedNames& leased_names_;
+  WriteIntentTable& write_intents_;
   SharedLookups lookups_;
   MetaSession session_;
   internal::HelperThreads helpers_;

@@ -46,6 +46,8 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
   SF_RETURN_IF_ERROR(mount->MountSession());
   SF_RETURN_IF_ERROR(mount->jobs_.Start(mount->connection_.descriptor,
                                         ReadMountIdentity(mount->options_.mount_point)));
+  mount->write_intents_.Start(mount->GetNamespaceShard().link().meta(),
+                              std::bind_front(IsAborted, mount->connection_.descriptor));
   for (const auto& shard : mount->shards_) shard->Start();
   mount->reader_ = std::make_unique<RequestReader>(
       mount->session_.get(), *mount->buffers_, mount->shards_.size(),
@@ -134,11 +136,9 @@ Status Mount::MountSession() {
                  .hidden_directory = hidden_mount_->path(),
                  .hidden_mount = hidden_mount_->token(),
                  .flush_takes_lock = kernel.flush_takes_lock};
-  UnfinishedWriteTable::Get();  // The child shares it.
   abort_process_.emplace(
       connection_.device,
       DeadMountService{connection_.descriptor, buffers_->buffer_size(),
-                       std::bind_front(MarkUnfinishedFiles, options_),
                        std::bind_front(ReportCallOnDeadMount, options_.mount_point)});
   const Status status =
       backing.ok() ? (*backing)->Start(connection_.descriptor, *buffers_) : backing.status();

@@ -65,6 +65,7 @@ class Mount {
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
   SizeQueryRouter& size_queries() { return size_queries_; }
   StagedWriteTable& staged_writes() { return staged_writes_; }
+  WriteIntentTable& write_intents() { return write_intents_; }
 
  private:
   Mount(EventLoop& loop, MountOptions options);
@@ -81,6 +82,7 @@ class Mount {
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   SizeQueryRouter size_queries_;
   StagedWriteTable staged_writes_{clock_};
+  WriteIntentTable write_intents_;  // It runs on the namespace shard.
   ClaimTable claims_;
   DirectoryPermissions directories_;
   NamespaceHints hints_;

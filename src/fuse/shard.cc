@@ -21,6 +21,7 @@ constexpr Duration kMaintenanceInterval = 10s;
 // A thread may wait for a page that waits for a server, so each file has its own limit instead.
 constexpr std::size_t kMaxExecutorThreadCount = SIZE_MAX;
 constexpr Duration kShutdownTimeout = 10s;
+constexpr Duration kFailureMarkerTimeout = 2s;
 constexpr Duration kCloseSessionTimeout = 2s;
 
 // All waiting requests poll at the same times, so that they wake their thread only once.
@@ -36,7 +37,7 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
       loop_(std::move(loop)),
       network_(CreateTcpNetwork(*loop_)),
       // After an abort every call has returned an error, so none may use a later version (I6).
-      link_(*loop_, *network_, options, mount.hints().leased_names(),
+      link_(*loop_, *network_, options, mount.hints().leased_names(), mount.write_intents(),
             [&mount] { return !IsAborted(mount.connection().descriptor); }),
       executor_(*loop_, "sf-fuse-inode", kMaxExecutorThreadCount),
       job_executor_(*loop_, "sf-fuse-job", kMaxExecutorThreadCount),
@@ -152,8 +153,11 @@ Task<> Shard::RunMaintenance() {
 }
 
 Task<> Shard::FlushOpenFiles() {
-  const FileTable::NodeMap nodes = files_.open_nodes();
-  for (const auto& entry : nodes) co_await entry.second->write_behind.Drain();
+  std::vector<std::shared_ptr<FileNode>> nodes;
+  for (const auto& entry : files_.open_nodes()) nodes.push_back(entry.second);
+  co_await ForEachConcurrently(nodes.size(), nodes.size(), [&](std::size_t index) {
+    return nodes[index]->write_behind.DrainAndRemoveIntent();
+  });
 }
 
 void Shard::DiscardBufferedWrites() {
@@ -179,11 +183,14 @@ Task<Status> Shard::Shutdown() {
     spdlog::error("stopping before all open files were flushed");
     DiscardBufferedWrites();
   }
-  const TimePoint marker_deadline = link_.GetDeadline();
+  const TimePoint marker_deadline = loop_->Now() + kFailureMarkerTimeout;
   while (FailureMarker::HasPendingFailures() && loop_->Now() < marker_deadline)
     co_await SleepFor(*loop_, 1ms);
   cancelled_closes_.clear();
-  if (this == &mount_.GetNamespaceShard()) co_await UnregisterMount(*this);
+  if (this == &mount_.GetNamespaceShard()) {
+    co_await mount_.write_intents().Stop(deadline + kFailureMarkerTimeout);
+    co_await UnregisterMount(*this);
+  }
   co_return co_await link_.session().Close(loop_->Now() + kCloseSessionTimeout);
 }
 

@@ -100,7 +100,7 @@ class Shard {
   PreparedOpens prepared_opens_{*loop_};
   ReleaseScheduler releases_{*loop_};
   bool is_stopping_ = false;
-  // They fail only once each buffered write is durable or its file is marked (I33).
+  // They fail only once each buffered write is durable or has failed (I33).
   std::vector<Request> cancelled_closes_;
   TaskScope periodic_tasks_;
   TaskScope detached_tasks_;

@@ -50,6 +50,9 @@ namespace meta {
 namespace {
 
 constexpr Duration kEventLogInterval = 1s;
+constexpr Duration kWriteIntentSweepInterval = 1min;
+constexpr Duration kMinWriterPollInterval = 10ms;
+constexpr Duration kMaxWriterPollInterval = 500ms;
 constexpr Duration kStartupRetryDelay = 100ms;
 // A renewal that waited for the batches in flight would take half as long again on a slow etcd.
 constexpr Duration kMaxControlQueueTime = 100ms;
@@ -76,12 +79,19 @@ constexpr bool kNeedsWitnesses =
               SetDrainingRequest, UpdateDomainRequest, ReportSpaceRequest, ReportFreeSpaceRequest,
               ReportUnreachableRequest, OpenSessionRequest, CloseSessionRequest,
               ReleaseOrphanRequest, GetClaimRequest, AnswerClaimRequest, ListMountsRequest,
-              ForgetMountRequest, FindMovedFileRequest, GetExtendedAttributesRequest>;
+              ForgetMountRequest, FindMovedFileRequest, GetExtendedAttributesRequest,
+              UpdateWriteIntentsRequest>;
 
 // These are routed by RouteLookup, and wait only for the witnesses of the changes that they show.
 template <typename Request>
 constexpr bool kIsLookup =
     !kIsNoneOf<Request, LookupRequest, LookupPathRequest, PrepareCreateRequest>;
+
+// A lookup waits for the witnesses itself. A write intent shows no other change, and a buffered
+// write must not wait for a server outside its file.
+template <typename Request>
+constexpr bool kSkipsWitnesses =
+    kIsLookup<Request> || std::is_same_v<Request, UpdateWriteIntentsRequest>;
 
 // Leases, open files and failovers depend on the exceptions. A process has few of them in progress.
 template <typename Request>
@@ -203,11 +213,11 @@ class RunningService final : public MetaService {
                                       reservations_.RecordUse(runner_.loop().Now());
                                     return tree_.Create(operation, request);
                                   });
-    RouteOperation<LinkRequest>("link", std::bind_front(&DirectoryTree::Link, &tree_));
+    RouteNewName<LinkRequest>("link", std::bind_front(&DirectoryTree::Link, &tree_));
     RouteOperation<RemoveRequest>("remove", std::bind_front(&DirectoryTree::Remove, &tree_));
     RouteOperation<RemoveFilesRequest>("remove_files",
                                        std::bind_front(&DirectoryTree::RemoveFiles, &tree_));
-    RouteOperation<RenameRequest>("rename", std::bind_front(&DirectoryTree::Rename, &tree_));
+    RouteNewName<RenameRequest>("rename", std::bind_front(&DirectoryTree::Rename, &tree_));
     RouteOperation<ReleaseOrphanRequest>("release_orphan",
                                          std::bind_front(&DirectoryTree::ReleaseOrphan, &tree_));
     RouteOperation<DeleteUnknownFileRequest>(
@@ -223,6 +233,8 @@ class RunningService final : public MetaService {
           return SetExtendedAttribute(operation, request, runner_.loop(), space_,
                                       guard_.generation());
         });
+    RouteOperation<UpdateWriteIntentsRequest>(
+        "update_write_intents", std::bind_front(UpdateWriteIntents, std::ref(space_)));
     RouteOperation<AppendStateRequest>("get_append_state", GetAppendState);
     RouteOperation<RecordAppendVersionsRequest>(
         "record_append_versions", std::bind_front(RecordAppendVersions, std::ref(space_)));
@@ -359,6 +371,8 @@ class RunningService final : public MetaService {
                                    [this] { return pools_.RemoveUnusedLinks(); }));
     tasks_.Spawn(
         RepeatIfConfirmed(kWeightUpdateInterval, [this] { return UpdatePlacementWeights(); }));
+    tasks_.Spawn(RepeatIfConfirmed(kWriteIntentSweepInterval,
+                                   [this] { return DeleteObsoleteWriteIntents(store_); }));
     tasks_.Spawn(RepeatIfConfirmed(RequestExpiry::kStepInterval,
                                    [this] { return request_expiry_.ExpireNextSlice(); }));
   }
@@ -366,15 +380,15 @@ class RunningService final : public MetaService {
   // `name` labels the call's metrics. `handler` is as for Service::HandleCalls.
   template <typename Request, typename Handler>
   void RouteCall(std::string_view name, Handler handler) {
-    service_->HandleCalls<Request>(
-        [this, &counter = call_counters_[name], handler](CallContext& context, Request request) {
-          Task<Result<typename Request::Reply>> call = handler(context, std::move(request));
-          if (kNeedsConfirmedEtcd<Request>)
-            call = RunIfConfirmed(std::move(call), kNeedsWitnesses<Request>, kIsLookup<Request>);
-          call = counter.Measure(runner_.loop(), std::move(call));
-          return kIsUserCall<Request> ? RunUserCall(context.session->id(), std::move(call))
-                                      : std::move(call);
-        });
+    service_->HandleCalls<Request>([this, &counter = call_counters_[name], handler](
+                                       CallContext& context, Request request) {
+      Task<Result<typename Request::Reply>> call = handler(context, std::move(request));
+      if (kNeedsConfirmedEtcd<Request>)
+        call = RunIfConfirmed(std::move(call), kNeedsWitnesses<Request>, kSkipsWitnesses<Request>);
+      call = counter.Measure(runner_.loop(), std::move(call));
+      return kIsUserCall<Request> ? RunUserCall(context.session->id(), std::move(call))
+                                  : std::move(call);
+    });
   }
 
   template <typename Reply>
@@ -386,7 +400,7 @@ class RunningService final : public MetaService {
 
   template <typename Reply>
   Task<Result<Reply>> RunIfConfirmed(Task<Result<Reply>> call, bool needs_witnesses,
-                                     bool is_lookup = false) {
+                                     bool skips_witnesses = false) {
     if (expects_progress_keepers_ && views_.cached_view().servers.empty()) {
       SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
       // Only a server's disk tells a new cluster from one whose etcd has lost its data.
@@ -403,7 +417,7 @@ class RunningService final : public MetaService {
     exchange_->NoteView(views_.cached_view());
     if (needs_witnesses) {
       SF_CO_RETURN_IF_ERROR(co_await exchange_->SaveLastChange());
-    } else if (!is_lookup) {
+    } else if (!skips_witnesses) {
       co_await exchange_->TrySaveLastChange();
     }
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
@@ -450,7 +464,36 @@ class RunningService final : public MetaService {
     });
   }
 
-  // The same for a request that changes nothing.
+  // The same for a rename or link, whose `body` also takes WriterProbes.
+  template <typename Request, typename Body>
+  void RouteNewName(std::string_view name, Body body) {
+    RouteCall<Request>(name, [this, body](CallContext& context, Request request) {
+      return RunAfterWriterProbes<Request, typename Request::Reply>(context, body,
+                                                                    std::move(request));
+    });
+  }
+
+  // It holds no permit while it waits for the answers.
+  template <typename Request, typename Reply, typename Body>
+  Task<Result<Reply>> RunAfterWriterProbes(const CallContext& context, Body body, Request request) {
+    const TimePoint deadline = runner_.loop().Now() + kMaxMutationRetryTime;
+    const std::uint32_t uid = request.caller ? request.caller->uid : 0;
+    WriterProbes probes;
+    const auto attempt = [&](Operation& operation) { return body(operation, request, probes); };
+    for (Duration delay = kMinWriterPollInterval;;
+         delay = std::min(2 * delay, kMaxWriterPollInterval)) {
+      auto run = RunWithPermit<Request>(
+          context, runner_.RunOnce<Reply>(request.request_id, attempt, &space_, uid));
+      Result<Reply> reply = co_await run;
+      if (reply.status().code() != kMetaUnavailableError || !probes.is_waiting() ||
+          runner_.loop().Now() >= deadline)
+        co_return reply;
+      co_await SleepFor(runner_.loop(), delay);
+      SF_CO_RETURN_IF_ERROR(co_await probes.Poll(store_));
+    }
+  }
+
+  // As RouteOperation, for a request that changes nothing.
   template <typename Request, typename Body>
   void RouteLookup(std::string_view name, Body body) {
     RouteCall<Request>(name, [this, body](CallContext& context, Request request) {

@@ -2,10 +2,12 @@
 
 namespace stripeflow {
 
-MetaSession::MetaSession(MetaClient& client, ProcessIdentity owner)
+MetaSession::MetaSession(MetaClient& client, ProcessIdentity owner,
+                         std::function<bool()> may_answer_probe)
     : client_(client),
       loop_(client.loop()),
       owner_(std::move(owner)),
+      may_answer_probe_(std::move(may_answer_probe)),
       open_mutex_(loop_, 1),
       lock_mutex_(loop_, 1),
       lease_changed_(loop_) {}
@@ -119,7 +121,8 @@ Task<> MetaSession::RenewUntilClosed(SessionId session) {
     send_time = loop_.Now();
     const Result<RenewSessionReply> reply =
         co_await client_.Call(request, send_time + lease_duration_);
-    has_new_probe = reply.ok() && reply->probe_revision > request.answered_probe_revision;
+    has_new_probe = reply.ok() && reply->probe_revision > request.answered_probe_revision &&
+                    (!may_answer_probe_ || may_answer_probe_());
     if (has_new_probe) request.answered_probe_revision = reply->probe_revision;
     is_deleted = reply.status().code() == kSessionLostError;
     if (is_deleted || (reply.ok() && reply->has_lost_locks)) MarkLost(session);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -13,7 +14,9 @@ namespace stripeflow {
 class MetaSession {
  public:
   // `client` must outlive this object.
-  explicit MetaSession(MetaClient& client, ProcessIdentity owner = {});
+  // The session answers no SessionProbe while `may_answer_probe`, if set, returns false.
+  explicit MetaSession(MetaClient& client, ProcessIdentity owner = {},
+                       std::function<bool()> may_answer_probe = nullptr);
 
   // Returns the id of the current session, for `orphan_session`.
   Task<Result<SessionId>> Open(TimePoint deadline);
@@ -48,6 +51,7 @@ class MetaSession {
   MetaClient& client_;
   EventLoop& loop_;
   ProcessIdentity owner_;
+  std::function<bool()> may_answer_probe_;
   std::set<SessionId> renewed_sessions_;
   std::set<SessionId> closing_sessions_;
   SessionId session_ = 0;

@@ -1,8 +1,10 @@
 // Many programs ignore the result of close, so a file whose buffered write has failed gets no new
 // name.
 
+#include <sys/mount.h>
 #include <sys/xattr.h>
 
+#include <fstream>
 #include <thread>
 
 #include "mount/support/file_helpers.h"
@@ -72,43 +74,128 @@ TEST_F(FailedBufferedWriteTest, AnEarlierTruncateOfAnotherRankDoesNotHideTheFail
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
 }
 
-TEST_F(FailedBufferedWriteTest, AMountThatWasCutOffLeavesARewrittenFileAlone) {
+TEST_F(FailedBufferedWriteTest, TheDirectoryOfTheFileGetsNoNewName) {
+  FillDisks();
+  ASSERT_EQ(::mkdir(GetPath("next").c_str(), 0755), 0);
+  FileDescriptor file = OpenFile(GetPath("next/partial"), O_WRONLY | O_CREAT);
+  for (off_t index = 0; index < 3; ++index) TryWriteAt(file, index * kMiB, text_);
+  ASSERT_EQ(GetErrno(::close(file.Release())), ENOSPC);
+  EXPECT_EQ(TryRename(GetSecondPath("next"), GetSecondPath("current")), EIO);
+  ASSERT_EQ(::unlink(GetSecondPath("next/partial").c_str()), 0);
+  EXPECT_EQ(TryRename(GetSecondPath("next"), GetSecondPath("current")), 0);
+}
+
+// The parameter is the size to which the file is extended after it was rewritten, or 0.
+class CutOffWriterTest : public FailedBufferedWriteTest,
+                         public ::testing::WithParamInterface<off_t> {};
+INSTANTIATE_TEST_SUITE_P(Sizes, CutOffWriterTest, ::testing::Values(0, 100));
+
+TEST_P(CutOffWriterTest, ItsMountLeavesARewrittenFileAlone) {
   FillDisks();
   OpenFile(GetSecondPath("partial"));
   ASSERT_TRUE(IsOk(cluster().Run({"write-behind", "--enable", GetSecondPath("partial")})));
   const RelayedMount relayed(cluster());
   FileDescriptor file = OpenFile(relayed.mount.GetPath("partial"), O_WRONLY);
+  // Only a file with a write intent is buffered during the outage.
+  TryWriteAt(file, 0, text_);
   relayed.relay->SetCondition(check::kBlockedLink);
   ASSERT_TRUE(WaitUntil([&] { return TryWriteAt(file, 0, text_) == ENOSPC; }));
   // The mount allows for that difference of the clocks.
   std::this_thread::sleep_for(600ms);
   ASSERT_EQ(::unlink(GetSecondPath("filler").c_str()), 0);
   WriteWholeFile(GetSecondPath("partial"), "new");
+  if (GetParam() != 0) {
+    ASSERT_EQ(::truncate(GetSecondPath("partial").c_str(), GetParam()), 0);
+  }
   relayed.relay->SetCondition({});
   EXPECT_EQ(GetErrno(::close(file.Release())), ENOSPC);
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), 0);
 }
 
-using KilledMountTest = WriteBehindFixture;
+class KilledMountTest : public WriteBehindFixture {
+ protected:
+  // Returns the descriptor of a write that cannot become durable until `parity_server_` resumes.
+  FileDescriptor StartStalledWrite(const std::string& name) {
+    FileDescriptor file = OpenFile(GetPath(name), O_WRONLY | O_CREAT);
+    parity_server_ = FindParityServer(name);
+    cluster().Pause(parity_server_);
+    WriteAt(file, 0, "new");
+    return file;
+  }
+  // As the end of its control group does.
+  void KillMountAndChildren() {
+    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", first_mount().pid()));
+    first_mount().Pause();
+    for (pid_t child = 0; children >> child;) ::kill(child, SIGKILL);
+    first_mount().Kill();
+  }
+
+  ProcessName parity_server_;
+};
 
 TEST_F(KilledMountTest, OnlyAFileWithUnfinishedWritesGetsNoNewName) {
   WriteWholeFile(GetSecondPath("state"), "old");
   const FileDescriptor complete = OpenFile(GetPath("complete"), O_WRONLY | O_CREAT);
   WriteAt(complete, 0, "new");
   ASSERT_EQ(::fsync(complete.get()), 0);
-  FileDescriptor partial = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
-  const ProcessName parity_server = FindParityServer("partial");
-  cluster().Pause(parity_server);
-  WriteAt(partial, 0, "new");
-  first_mount().Kill();
-  cluster().Resume(parity_server);
+  FileDescriptor partial = StartStalledWrite("partial");
+  KillMountAndChildren();
+  cluster().Resume(parity_server_);
   EXPECT_NE(::close(partial.Release()), 0);
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
   EXPECT_EQ(ReadWholeFile(GetSecondPath("state")), "old");
   EXPECT_EQ(TryRename(GetSecondPath("complete"), GetSecondPath("state")), 0);
 }
 
-TEST_F(KilledMountTest, ACloseInProgressReturnsOnlyOnceTheFileIsMarked) {
+TEST_F(KilledMountTest, NoDirectoryAboveTheFileGetsANewNameUntilTheFileIsEmptied) {
+  for (const char* name : {"next", "next/rank", "other"})
+    ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+  WriteWholeFile(GetPath("other/complete"), "new");
+  const FileDescriptor partial = StartStalledWrite("next/rank/partial");
+  KillMountAndChildren();
+  cluster().Resume(parity_server_);
+  EXPECT_EQ(TryRename(GetSecondPath("next"), GetSecondPath("current")), EIO);
+  EXPECT_EQ(TryRename(GetSecondPath("next/rank"), GetSecondPath("current")), EIO);
+  EXPECT_EQ(TryRename(GetSecondPath("other"), GetSecondPath("previous")), 0);
+  WriteWholeFile(GetSecondPath("next/rank/partial"), "new");
+  EXPECT_EQ(TryRename(GetSecondPath("next"), GetSecondPath("current")), 0);
+}
+
+TEST_F(KilledMountTest, AWriteAfterATruncateCountsToo) {
+  const FileDescriptor partial = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
+  const ProcessName parity_server = FindParityServer("partial");
+  WriteAt(partial, 0, "new");
+  ASSERT_EQ(::ftruncate(partial.get(), 0), 0);
+  cluster().Pause(parity_server);
+  WriteAt(partial, 0, "new");
+  KillMountAndChildren();
+  cluster().Resume(parity_server);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
+}
+
+TEST_F(KilledMountTest, AForcedUnmountLeavesTheFileWithoutANewName) {
+  if (::geteuid() != 0) GTEST_SKIP() << "MNT_FORCE needs root";
+  FileDescriptor partial = StartStalledWrite("partial");
+  first_mount().Pause();
+  ::umount2(first_mount().path().c_str(), MNT_FORCE);
+  cluster().Resume(parity_server_);
+  EXPECT_NE(::close(partial.Release()), 0);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
+  first_mount().Kill();
+}
+
+TEST_F(KilledMountTest, TheFileAndDirectoryOfALivingWriterGetNewNames) {
+  ASSERT_EQ(::mkdir(GetPath("logs").c_str(), 0755), 0);
+  const FileDescriptor file = OpenFile(GetPath("logs/log"), O_WRONLY | O_CREAT);
+  WriteAt(file, 0, "line");
+  const std::jthread writer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) EXPECT_EQ(TryWriteAt(file, 0, "line"), 0);
+  });
+  EXPECT_EQ(TryRename(GetSecondPath("logs/log"), GetSecondPath("logs/log.1")), 0);
+  EXPECT_EQ(TryRename(GetSecondPath("logs"), GetSecondPath("old_logs")), 0);
+}
+
+TEST_F(KilledMountTest, ACloseInProgressNeedsNoMetadataService) {
   WriteWholeFile(GetSecondPath("state"), "old");
   OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
   const ProcessName parity_server = FindParityServer("partial");
@@ -124,10 +211,9 @@ TEST_F(KilledMountTest, ACloseInProgressReturnsOnlyOnceTheFileIsMarked) {
   ASSERT_EQ(writer.Wait(300ms), -1);
   cluster().Pause(Meta(0));
   first_mount().Kill();
-  EXPECT_EQ(writer.Wait(300ms), -1);
+  EXPECT_GT(writer.Wait(), 0);
   cluster().Resume(Meta(0));
   cluster().Resume(parity_server);
-  EXPECT_GT(writer.Wait(), 0);
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
 }
 
@@ -169,10 +255,9 @@ TEST_F(StoppedMountTest, TheFileIsMarkedAfterAnOutageThatOutlastsTheFlush) {
   cluster().Pause(Meta(0));
   first_mount().RequestStop();
   // The mount gives the writes up after 10 s.
-  EXPECT_EQ(writer->Wait(17s), -1);
+  EXPECT_GT(writer->Wait(), 0);
   cluster().Resume(Meta(0));
   cluster().Resume(parity_server_);
-  EXPECT_GT(writer->Wait(), 0);
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
 }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/mount.h>
-#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -71,14 +70,6 @@ void ServeDeadMount(pid_t parent_id, const DeadMountService& service) {
   }
 }
 
-// Otherwise a log message, or the write to kAbortFile, could reach a later descriptor.
-void ReserveStandardDescriptors() {
-  for (int descriptor = 0; descriptor >= 0 && descriptor < STDERR_FILENO;)
-    descriptor = ::open("/dev/null", O_RDONLY | O_CLOEXEC);
-  // The mount may have held the logger's mutex during the fork.
-  spdlog::default_logger_raw()->set_level(spdlog::level::off);
-}
-
 [[noreturn]] void AbortAndExit() { ::_exit(::write(kAbortFile, "1", 1) == 1 ? 0 : 1); }
 
 }  // namespace
@@ -95,15 +86,10 @@ AbortProcess::AbortProcess(dev_t device, int watched_descriptor)
 AbortProcess::AbortProcess(dev_t device, const DeadMountService& service)
     : abort_file_(OpenAbortFile(device)) {
   const pid_t parent_id = ::getpid();
-  process_id_ = StartChild(abort_file_.get(), service.fuse_descriptor);
+  const FileDescriptor clone = CloneDevice(service.fuse_descriptor);
+  process_id_ = StartChild(abort_file_.get(), clone.get());
   if (process_id_ != 0) return;
-  ReserveStandardDescriptors();
-  FileDescriptor clone = CloneDevice(kFuseDevice);
   WaitForParentDeath(parent_id, /*returns_after_abort=*/false);
-  service.on_death();
-  // This closes the mount's own device, which ends the requests that the mount has read.
-  if (::dup2(clone.get(), kFuseDevice) < 0) ::close(kFuseDevice);
-  clone = FileDescriptor();
   ServeDeadMount(parent_id, service);
   AbortAndExit();
 }

@@ -2,8 +2,6 @@
 
 #include <sys/types.h>
 
-#include <functional>
-
 #include "base/file_descriptor.h"
 #include "fuse/connection/request_rejecter.h"
 
@@ -14,9 +12,7 @@ namespace stripeflow::mount {
 struct DeadMountService {
   int fuse_descriptor = -1;
   std::size_t buffer_size = 0;
-  // These run in the child. No call ends before `on_death` returns, unless someone aborts them.
-  std::function<void()> on_death;
-  RequestObserver observer;
+  RequestObserver observer;  // It runs in the child.
 };
 
 // A child process that aborts the FUSE connection of `device` when the creating thread dies.

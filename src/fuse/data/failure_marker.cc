@@ -1,10 +1,7 @@
 #include "fuse/data/failure_marker.h"
 
 #include <algorithm>
-#include <deque>
 
-#include "net/epoll_loop.h"
-#include "net/tcp_network.h"
 #include "protocol/extended_attribute_messages.h"
 
 namespace stripeflow::mount {
@@ -13,16 +10,10 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 constexpr std::int64_t kClockMarginNs = std::chrono::nanoseconds(500ms).count();
 
-Task<> StopWhenStored(EpollLoop& loop, std::deque<FailureMarker>& markers) {
-  for (FailureMarker& marker : markers) co_await marker.WaitUntilStored();
-  loop.Stop();
-}
-
 }  // namespace
 
-void FailureMarker::RecordFailure(Status failure, WriteOrigin origin,
-                                  UnfinishedWriteTable::EntryPtr entry) {
-  entry_ = std::move(entry);
+void FailureMarker::RecordFailure(Status failure, WriteOrigin origin) {
+  intent_.Abandon();
   origin_ = {std::max(origin_.truncate_revision, origin.truncate_revision),
              std::max(origin_.time_ns, origin.time_ns)};
   ++failure_count_;
@@ -33,6 +24,7 @@ void FailureMarker::RecordFailure(Status failure, WriteOrigin origin,
 
 void FailureMarker::Cancel() {
   task_.CancelAll();
+  intent_.Invalidate();
   ClearFailure();
   attempt_ended_.NotifyAll();
 }
@@ -49,8 +41,10 @@ Task<> FailureMarker::WaitUntilStored() {
 // A job may start again on another host while this one is cut off. A truncate that this mount has
 // not seen can still precede the writes, so its time decides. That is the record's modification
 // time, unless a caller has set one since. A time in the future shows that the clocks differ.
+// If a later truncate has extended the file, only the deleted write intent shows that it was empty.
 bool FailureMarker::WasEmptiedAfterWrites(const FileInfo& info) const {
-  return info.last_truncate.revision > origin_.truncate_revision && info.last_truncate.size == 0 &&
+  return info.last_truncate.revision > origin_.truncate_revision &&
+         (info.last_truncate.size == 0 || intent_.was_cleared()) &&
          info.superseded_write_time_ns == 0 &&
          info.modification_time_ns > origin_.time_ns + kClockMarginNs &&
          info.modification_time_ns <= link_.meta().clock().GetUnixTimeNs();
@@ -58,6 +52,8 @@ bool FailureMarker::WasEmptiedAfterWrites(const FileInfo& info) const {
 
 Task<Status> FailureMarker::TryStoreAttribute() {
   const TimePoint deadline = link_.GetDeadline();
+  const bool is_abandoned = co_await intent_.WaitForResults(deadline);
+  if (!is_abandoned) co_return MakeError(ETIMEDOUT, "cannot abandon the intent of file={}", file_);
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await link_.LookUpFile(file_));
   if (!pending_failure_ || WasEmptiedAfterWrites(info)) co_return Status();
   const SetExtendedAttributeRequest request{.file = file_,
@@ -81,30 +77,6 @@ Task<> FailureMarker::StoreAttribute() {
 
 void FailureMarker::ClearFailure() {
   if (std::exchange(pending_failure_, std::nullopt)) --pending_count_;
-  entry_.reset();
-}
-
-void MarkUnfinishedFiles(MountOptions options) {
-  const auto entries = UnfinishedWriteTable::Get().entries();
-  if (std::ranges::none_of(entries, [](const auto& entry) { return entry.file() != 0; })) return;
-  const Result<std::unique_ptr<EpollLoop>> created = EpollLoop::Create();
-  if (!created.ok()) return;
-  EpollLoop& loop = **created;
-  const std::unique_ptr<Network> network = CreateTcpNetwork(loop);
-  options.shard_count = 1;
-  LeasedNames leased_names;
-  ClusterLink link(loop, *network, options, leased_names);
-  std::deque<FailureMarker> markers;
-  for (const UnfinishedWriteTable::Entry& entry : entries) {
-    if (entry.file() == 0) continue;
-    markers.emplace_back(link, entry.file())
-        .RecordFailure({EIO, "its mount has died"}, entry.GetOrigin(), /*entry=*/nullptr);
-  }
-  Timer timeout(loop);
-  timeout.StartAfter(options.timeout, [&loop] { loop.Stop(); });
-  TaskScope wait;
-  wait.Spawn(StopWhenStored(loop, markers));
-  loop.Run();
 }
 
 }  // namespace stripeflow::mount

@@ -17,6 +17,7 @@ constexpr std::size_t kPipelineDepth = 4;
 // Each write is a batch while other hosts write to the file.
 constexpr std::size_t kMaxBatchCount = 64;
 constexpr Duration kMaxBatchAge = 100ms;
+constexpr Duration kMaxIntentIdleTime = 10s;
 // Charged for each write, so that tiny writes cannot exceed the budget with their bookkeeping.
 constexpr std::size_t kOverheadSize = 64;
 
@@ -46,19 +47,20 @@ WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budge
       budget_(budget),
       layout_(layout),
       file_(std::move(file)),
-      failure_marker_(link, file_->handle.id),
+      intent_(link.loop(), link.write_intents(), file_->handle.id),
+      failure_marker_(link, file_->handle.id, intent_),
       submit_timer_(link.loop()),
+      idle_timer_(link.loop()),
       batch_finished_(link.loop()) {}
 
 Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session,
                                           BufferedWriter writer, QuotaReservation& reservation) {
   const std::size_t size = data.size() + kOverheadSize;
   if (size > std::min(GetFileLimit(budget_, size), budget_.capacity())) co_return false;
-  UnfinishedWriteTable::EntryPtr table_entry = table_entry_.lock();
-  if (!table_entry) table_entry_ = table_entry = UnfinishedWriteTable::Get().AddEntry();
-  if (!table_entry) co_return false;
   const Revision truncate_revision = file_->known_size.truncate_revision;
   const auto end_fetch = BeginFetch();
+  const bool has_stored_intent = co_await intent_.Acquire(truncate_revision);
+  if (!has_stored_intent) co_return false;
   SF_CO_ASSIGN_OR_RETURN(const WriteVersions versions,
                          co_await FetchVersions({offset, data.size()}, session));
   while (!TryReserve(size)) {
@@ -165,6 +167,16 @@ Task<> WriteBehindBuffer::Drain() {
   co_await failure_marker_.WaitForAttempt();
 }
 
+Task<> WriteBehindBuffer::DrainAndRemoveIntent() {
+  co_await Drain();
+  co_await RemoveIntent();
+}
+
+Task<> WriteBehindBuffer::RemoveIntent() {
+  RemoveIntentIfIdle();
+  co_await intent_.WaitForResults();
+}
+
 void WriteBehindBuffer::Discard(const WriterFilter& is_selected) {
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     const auto& [number, batch] = *entry++;
@@ -226,8 +238,6 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
   run_data.insert(run_data.end(), data.begin(), data.end());
   batch.session = session;
   batch.origin = {truncate_revision, link_.meta().clock().GetUnixTimeNs()};
-  batch.table_entry = table_entry_.lock();
-  batch.table_entry->RecordWrite(file_->handle.id, batch.origin);
   batch.truncate_revision = std::min(batch.truncate_revision, truncate_revision);
   batch.end_offset = std::max(batch.end_offset, offset + data.size());
   const std::size_t size = data.size() + kOverheadSize;
@@ -246,12 +256,17 @@ void WriteBehindBuffer::SubmitOpenBatch() {
 
 void WriteBehindBuffer::ReleaseVersionsIfIdle() {
   if (!is_idle()) return;
+  if (has_intent()) idle_timer_.StartAfter(kMaxIntentIdleTime, [this] { RemoveIntentIfIdle(); });
   const TimePoint deadline = link_.loop().Now() + kBufferedWriteLifetime;
   for (const auto& [home, version] : std::exchange(unreleased_versions_, {})) {
     // After a failure the version still expires.
     releases_.Spawn(link_.engine().ReleaseWriteVersion(file_, home, version, deadline),
                     [](const Status& /*status*/) {});
   }
+}
+
+void WriteBehindBuffer::RemoveIntentIfIdle() {
+  if (is_idle()) intent_.Remove();
 }
 
 Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
@@ -272,7 +287,7 @@ void WriteBehindBuffer::FinishBatch(std::uint64_t number, const Status& status) 
   if (!status.ok()) {
     ++failure_count_;
     last_failure_ = status.WithContext("an earlier buffered write failed");
-    failure_marker_.RecordFailure(status, batch.origin, batch.table_entry);
+    failure_marker_.RecordFailure(status, batch.origin);
   }
   for (auto& [job, write] : batch.job_writes) write.SetStatus(status.ok() ? status : last_failure_);
   RaiseVersions(ended_versions_, batch.versions);

@@ -48,8 +48,8 @@ class WriteBehindBuffer {
                     EngineFilePtr file);
 
   // Takes the write's versions and copies `data`, after waiting for this file's earlier writes if
-  // the budget is used up. Returns false if `data` is too large for it, or other files use it all
-  // or fill the UnfinishedWriteTable.
+  // the budget is used up. Returns false if `data` is too large for it, other files use it all,
+  // or no write intent can be stored.
   // `session` holds the writer's locks, or is 0. If it returns true, it has taken
   // `reservation`.
   Task<Result<bool>> Add(std::uint64_t offset, ByteView data, SessionId session,
@@ -60,12 +60,16 @@ class WriteBehindBuffer {
   // Waits until the writes that were added before this call are durable or have failed, and then
   // for FailureMarker::WaitForAttempt.
   Task<> Drain();
+  // Removes the write intent, unless unfinished writes need it. That takes a commit in etcd.
+  Task<> RemoveIntent();
+  Task<> DrainAndRemoveIntent();
   // Cancels each unfinished batch that has a write of a selected writer. It counts as failed.
   void Discard(const WriterFilter& is_selected);
   // The other processes whose writes that would cancel too.
   std::set<pid_t> ListSharingProcesses(const WriterFilter& is_selected) const;
 
   bool is_empty() const { return batches_.empty(); }
+  bool has_intent() const { return intent_.is_active(); }
   // Whether no unfinished write has a version, or is fetching one.
   bool is_idle() const { return is_empty() && fetch_count_ == 0; }
   // The highest end offset of the unfinished writes, or 0. A truncate may have cut them.
@@ -89,7 +93,6 @@ class WriteBehindBuffer {
     std::uint64_t end_offset = 0;
     Revision truncate_revision = INT64_MAX;  // See GetTruncateRevision.
     WriteOrigin origin;
-    UnfinishedWriteTable::EntryPtr table_entry;
     SessionId session = 0;
     WriteVersions versions;
     std::set<BufferedWriter> writers;
@@ -127,6 +130,7 @@ class WriteBehindBuffer {
   void SubmitOpenBatch();
   // Until then, other mounts store their mapped changes one by one.
   void ReleaseVersionsIfIdle();
+  void RemoveIntentIfIdle();
   Task<> WriteBatch(std::uint64_t number);
   void FinishBatch(std::uint64_t number, const Status& status);
 
@@ -145,9 +149,10 @@ class WriteBehindBuffer {
   std::size_t fetch_count_ = 0;
   std::uint64_t failure_count_ = 0;
   Status last_failure_;
-  std::weak_ptr<UnfinishedWriteTable::Entry> table_entry_;  // Add holds it for Append.
+  WriteIntent intent_;
   FailureMarker failure_marker_;
   Timer submit_timer_;
+  Timer idle_timer_;
   Condition batch_finished_;
   TaskScope releases_;
   LifetimeGuard guard_;

@@ -121,7 +121,7 @@ Task<bool> AreAllBeingKilled(Shard& shard, std::set<pid_t> process_ids) {
 }
 
 Task<Status> DrainBuffer(WriteBehindBuffer& buffer) {
-  co_await buffer.Drain();
+  co_await buffer.DrainAndRemoveIntent();
   co_return Status();
 }
 
@@ -131,7 +131,8 @@ Task<Status> DrainBuffer(WriteBehindBuffer& buffer) {
 // process that is not.
 Task<Status> DrainForClose(Shard& shard, Request& request, const Handle& handle) {
   WriteBehindBuffer& buffer = handle.node->write_behind;
-  if (buffer.is_empty() && !buffer.failure_marker().pending_failure()) co_return Status();
+  if (buffer.is_empty() && !buffer.has_intent() && !buffer.failure_marker().pending_failure())
+    co_return Status();
   const pid_t process_id = ReadProcessId(request.caller().pid);
   const auto is_own = [&](const BufferedWriter& writer) {
     return writer.handle_id == handle.id &&
@@ -170,7 +171,7 @@ Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::ui
   for (const LockHolders::Key& owner : node->lock_holders.CloseByHandle(handle_id)) {
     std::ignore = co_await ReleaseClosedLocks(shard, node, owner);
   }
-  co_await node->write_behind.Drain();
+  co_await node->write_behind.DrainAndRemoveIntent();
   co_await node->mapped_pages.SecureStores();
   if (node->open_count == 0) co_await node->appender.ReleaseLock();
   for (Orphan& orphan : orphans) AdoptOrphan(shard, node->id, std::move(orphan));
@@ -341,6 +342,7 @@ Task<Status> Synchronize(Shard& shard, Request& /*request*/, std::uint64_t handl
   const std::uint64_t failure_count = node.write_behind.failure_count();
   SF_CO_RETURN_IF_ERROR(co_await handle.SecureStores());
   co_await node.WaitUntilVisible();
+  co_await node.write_behind.RemoveIntent();
   co_return node.write_behind.failure_count() != failure_count ? node.write_behind.last_failure()
                                                                : handle.GetBufferedWriteStatus();
 }

@@ -153,7 +153,7 @@ Task<Status> SettleBufferedWrites(Shard& shard, Request& request, FileId id) {
   const std::shared_ptr<FileNode> node = shard.files().Find(id);
   if (!node) co_return Status();
   ForbidInterruption(request);
-  co_await node->write_behind.Drain();
+  co_await node->write_behind.DrainAndRemoveIntent();
   const std::optional<Status>& failure = node->write_behind.failure_marker().pending_failure();
   co_return failure ? MakeFailedWriteError(id, failure->message()) : Status();
 }
@@ -345,7 +345,8 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .expected_source = prepared ? prepared->source : source_version,
                              .expected_target = prepared ? prepared->target : EntryVersion(),
                              .caller = DescribeCaller(request.caller())};
-  if (!WriteBehindBudget::IsUsed() && !FailureMarker::HasPendingFailures())
+  if (!WriteBehindBudget::IsUsed() && !FailureMarker::HasPendingFailures() &&
+      !shard.mount().write_intents().HasIntents())
     co_return co_await SendRename(shard, request, rename, prepared.has_value());
   FileId source_id = rename.expected_source.file;
   if (source_id == 0) {

@@ -99,25 +99,6 @@ bool NeedsLiveHolder(const LockList& locks, const FileLock& lock, const FileLock
                               [&](const FileLock& held) { return HaveSameOwner(held, lock); });
 }
 
-// Returns whether `session` has answered `probe`. A probe of another session is replaced first.
-Task<Result<bool>> PollProbe(KeyValueStore& store, SessionId session, SessionProbe& probe) {
-  if (probe.session == session) {
-    const std::string key = kProbeAnswers.GetKey(session);
-    SF_CO_ASSIGN_OR_RETURN(const auto answer, co_await ReadValue<ProbeAnswer>(store, key));
-    co_return answer.value.probe_revision >= probe.revision;
-  }
-  Operation operation(store, /*is_retry=*/false);
-  const Status status = co_await RequireOpenSession(operation, session);
-  if (status.code() == kSessionLostError) co_return false;
-  SF_CO_RETURN_IF_ERROR(status);
-  operation.Write(kSessionProbes.GetKey(session), Marker());
-  const Result<Revision> revision = co_await operation.Commit();
-  if (IsConflict(revision.status())) co_return false;
-  SF_CO_RETURN_IF_ERROR(revision);
-  probe = {session, *revision};
-  co_return false;
-}
-
 }  // namespace
 
 Task<Result<LockReply>> LockManager::SetLock(SetLockRequest request) {

@@ -165,7 +165,8 @@ Task<Result<CreateReply>> DirectoryTree::Create(Operation& operation,
   co_return reply;
 }
 
-Task<Result<FileInfo>> DirectoryTree::Link(Operation& operation, const LinkRequest& request) {
+Task<Result<FileInfo>> DirectoryTree::Link(Operation& operation, const LinkRequest& request,
+                                           WriterProbes& probes) {
   std::vector<KeyRange> keys = {{kFiles.GetKey(request.file)}};
   hints_.PredictKeys(request.path, /*needs_parent=*/true, keys);
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
@@ -186,7 +187,7 @@ Task<Result<FileInfo>> DirectoryTree::Link(Operation& operation, const LinkReque
   if (file.other_link_count + 1 >= kMaxLinkCount) {
     co_return MakeError(EMLINK, "file={} has the maximum link_count={}", file.id, kMaxLinkCount);
   }
-  SF_CO_RETURN_IF_ERROR(co_await CheckNoFailedWrite(operation, file));
+  SF_CO_RETURN_IF_ERROR(co_await CheckNoFailedWrite(operation, file, probes));
   AddLink(operation, file, resolved);
   LinkFile(operation, file, resolved);
   co_return file;
@@ -385,8 +386,8 @@ Task<Status> DirectoryTree::PrefetchForRename(Operation& operation, const Rename
   co_return co_await operation.store().Prefetch(std::move(keys));
 }
 
-Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
-                                                const RenameRequest& request) {
+Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation, const RenameRequest& request,
+                                                WriterProbes& probes) {
   SF_CO_RETURN_IF_ERROR(co_await PrefetchForRename(operation, request));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath source,
                          co_await ResolveEntry(operation, hints_, request.source));
@@ -417,7 +418,7 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
     }
     SF_CO_RETURN_IF_ERROR(co_await CheckNoCycle(operation, request, file.id, target.parent));
   }
-  SF_CO_RETURN_IF_ERROR(co_await CheckNoFailedWrite(operation, file));
+  SF_CO_RETURN_IF_ERROR(co_await CheckNoFailedWrite(operation, file, probes));
   RemoveReply reply;
   if (target.id != 0) {
     SF_CO_ASSIGN_OR_RETURN(reply, co_await UnlinkFile(operation, request.target, target, replaced,

@@ -5,6 +5,7 @@
 #include "meta/membership/view_cache.h"
 #include "meta/namespace/file_id_allocator.h"
 #include "meta/namespace/path_resolver.h"
+#include "meta/namespace/write_intents.h"
 #include "meta/placement/shortage_wait.h"
 #include "protocol/meta_create_messages.h"
 #include "protocol/meta_removal_messages.h"
@@ -26,11 +27,13 @@ class DirectoryTree {
   Task<Result<PrepareCreateReply>> PrepareCreate(Operation& operation,
                                                  const PrepareCreateRequest& request);
   Task<Result<CreateReply>> Create(Operation& operation, const CreateRequest& request);
-  Task<Result<FileInfo>> Link(Operation& operation, const LinkRequest& request);
+  Task<Result<FileInfo>> Link(Operation& operation, const LinkRequest& request,
+                              WriterProbes& probes);
   Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
   Task<Result<RemoveFilesReply>> RemoveFiles(Operation& operation,
                                              const RemoveFilesRequest& request);
-  Task<Result<RemoveReply>> Rename(Operation& operation, const RenameRequest& request);
+  Task<Result<RemoveReply>> Rename(Operation& operation, const RenameRequest& request,
+                                   WriterProbes& probes);
   // Deletes `original`, and gives its names to `copy` in place of the one that it may have.
   Task<Status> ReplaceFile(Operation& operation, FileInfo& original, FileInfo& copy);
   Task<Result<EmptyReply>> ReleaseOrphan(Operation& operation, const ReleaseOrphanRequest& request);

@@ -71,7 +71,12 @@ Task<Result<bool>> SetUserAttribute(Operation& operation,
   SF_CO_ASSIGN_OR_RETURN(const ExtendedAttributes previous,
                          co_await ReadUserAttributes(operation, file.id));
   ExtendedAttributes attributes = previous;
-  SF_CO_RETURN_IF_ERROR(EditUserAttributes(request, attributes));
+  const Status status = EditUserAttributes(request, attributes);
+  bool has_cleared_intents = false;
+  if (request.name == kFailedWriteAttributeName && !request.value) {
+    SF_CO_ASSIGN_OR_RETURN(has_cleared_intents, co_await ClearWriteIntents(operation, file));
+  }
+  if (!has_cleared_intents) SF_CO_RETURN_IF_ERROR(status);
   if (MeasureSize(attributes) > MeasureSize(previous)) {
     SF_CO_RETURN_IF_ERROR(
         space.CheckFreeSpace(WriteClass::kCreation, request.caller ? request.caller->uid : 0));
@@ -112,6 +117,9 @@ Task<Result<ExtendedAttributesReply>> GetExtendedAttributes(
   if (reply.file.user_attribute_version != 0) {
     SF_CO_ASSIGN_OR_RETURN(reply.file, co_await ReadFileAndPrefetch(operation, request.file));
     SF_CO_ASSIGN_OR_RETURN(reply.attributes, co_await ReadUserAttributes(operation, request.file));
+    SF_CO_ASSIGN_OR_RETURN(auto cause, co_await DescribeDeadWriteIntent(operation, reply.file));
+    if (cause && std::ranges::none_of(reply.attributes, IsFailedWrite))
+      reply.attributes.push_back({std::string(kFailedWriteAttributeName), std::move(*cause)});
   }
   std::ranges::move(ListAcls(Permissions::FromFile(reply.file)),
                     std::back_inserter(reply.attributes));
@@ -146,16 +154,19 @@ Task<Result<FileInfo>> SetExtendedAttribute(Operation& operation,
   co_return file;
 }
 
-Task<Status> CheckNoFailedWrite(Operation& operation, const FileInfo& file) {
-  if (file.user_attribute_version == 0 || file.type != FileType::kRegular) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(const ExtendedAttributes attributes,
-                         co_await ReadUserAttributes(operation, file.id));
-  const auto found = std::ranges::find_if(attributes, IsFailedWrite);
-  co_return found != attributes.end() ? MakeFailedWriteError(file.id, found->value) : Status();
+Task<Status> CheckNoFailedWrite(Operation& operation, const FileInfo& file, WriterProbes& probes) {
+  if (file.user_attribute_version != 0 && file.type == FileType::kRegular) {
+    SF_CO_ASSIGN_OR_RETURN(const ExtendedAttributes attributes,
+                           co_await ReadUserAttributes(operation, file.id));
+    const auto found = std::ranges::find_if(attributes, IsFailedWrite);
+    if (found != attributes.end()) co_return MakeFailedWriteError(file.id, found->value);
+  }
+  co_return co_await CheckWriteIntents(operation, file, probes);
 }
 
 Task<Status> ClearFailedWrite(Operation& operation, FileInfo& file) {
   if (file.user_attribute_version == 0) co_return Status();
+  SF_CO_RETURN_IF_ERROR(co_await ClearWriteIntents(operation, file));
   SF_CO_ASSIGN_OR_RETURN(ExtendedAttributes attributes,
                          co_await ReadUserAttributes(operation, file.id));
   if (std::erase_if(attributes, IsFailedWrite) == 0) co_return Status();
@@ -172,7 +183,7 @@ Task<Status> CopyExtendedAttributes(Operation& operation, const FileInfo& origin
                          co_await ReadUserAttributes(operation, original.id));
   ++copy.user_attribute_version;
   operation.Write(kUserAttributes.GetKey(copy.id), attributes);
-  co_return Status();
+  co_return co_await CopyDeadWriteIntent(operation, original, copy.id);
 }
 
 }  // namespace stripeflow::meta

@@ -1,0 +1,358 @@
+#include "meta/namespace/write_intents.h"
+
+#include <functional>
+#include <set>
+
+#include "meta/active_format.h"
+#include "meta/locks/session_check.h"
+#include "protocol/extended_attribute_messages.h"
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr std::uint32_t kPageSize = 512;
+// The index has no entry for a file below more directories.
+constexpr std::size_t kMaxIndexedDepth = 64;
+constexpr const char* kDeadIntentCause = "its mount has not finished it";
+
+struct IntentRecord {
+  SessionId session = 0;  // 0 if it is abandoned.
+  std::string index_key;  // Empty without an index entry.
+  SF_FIELDS(session, index_key)
+};
+constexpr Table kIntents{"/stripeflow/intent/"};  // File id, intent id: IntentRecord.
+
+struct IndexRecord {
+  FileId file = 0;
+  std::uint64_t id = 0;
+  FileId parent = 0;
+  SF_FIELDS(file, id, parent)
+};
+// The ids of the directories below the root that lead to the file, and the intent id: IndexRecord.
+// The intents below a directory are therefore one range.
+constexpr std::string_view kIndexPrefix = "/stripeflow/intent_path/";
+
+KeyRange MakePrefixRange(const std::string& prefix) {
+  return {prefix, prefix.substr(0, prefix.size() - 1) + char{'/' + 1}, kPageSize};
+}
+
+// Returns the start of the index keys below each of `directories` that has some. It takes one round
+// trip for each level, and watches nothing.
+Task<Result<std::map<FileId, std::string>>> ReadIndexPrefixes(Operation& operation,
+                                                              std::set<FileId> directories) {
+  std::map<FileId, FileId> parents;
+  std::set<FileId> level = directories;
+  for (std::size_t depth = 0; depth < kMaxIndexedDepth && !level.empty(); ++depth) {
+    std::erase_if(level, [&](FileId id) { return id <= kRootDirectoryId || parents.contains(id); });
+    std::vector<KeyRange> keys;
+    keys.reserve(level.size());
+    for (const FileId id : level) keys.push_back({kFiles.GetKey(id)});
+    SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+    const std::set<FileId> ids = std::exchange(level, {});
+    for (const FileId id : ids) {
+      SF_CO_ASSIGN_OR_RETURN(const auto directory,
+                             co_await ReadValue<FileInfo>(operation.store(), kFiles.GetKey(id)));
+      level.insert(parents[id] = directory.value.parent);
+    }
+  }
+  std::map<FileId, std::string> prefixes;
+  for (const FileId directory : directories) {
+    std::string path;
+    FileId id = directory;
+    for (std::size_t depth = 0; depth < kMaxIndexedDepth && parents.contains(id); ++depth)
+      path.insert(0, fmt::format("{:016x}/", std::exchange(id, parents.at(id))));
+    if (id == kRootDirectoryId && !path.empty()) prefixes[directory] = path.insert(0, kIndexPrefix);
+  }
+  co_return prefixes;
+}
+
+// Buffers the keys of an intent. `prefixes` are from ReadIndexPrefixes.
+void WriteIntent(Operation& operation, const IndexRecord& location, SessionId session,
+                 const std::map<FileId, std::string>& prefixes) {
+  IntentRecord intent{session};
+  if (const auto prefix = prefixes.find(location.parent); prefix != prefixes.end()) {
+    intent.index_key = fmt::format("{}{:016x}", prefix->second, location.id);
+    operation.Write(intent.index_key, location);
+  }
+  operation.Write(kIntents.GetKey(location.file, location.id), intent);
+}
+
+// Calls `visit` with each page of `range`.
+Task<Status> ForEachPage(KeyValueStore& store, KeyRange range,
+                         Function<Task<Status>(const std::vector<KeyValue>&)> visit) {
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(store, range));
+    if (!page.entries.empty()) SF_CO_RETURN_IF_ERROR(co_await visit(page.entries));
+    if (!page.has_more) co_return Status();
+    range.key = GetNextKey(page.entries.back().key);
+  }
+}
+
+// What a search has found. A session maps to one of its files.
+struct Writers {
+  std::map<SessionId, FileId> live_sessions;
+  FileId incomplete_file = 0;  // One with a dead intent.
+};
+
+// `sessions` is as `Writers::live_sessions`.
+Task<Status> AddSessions(Operation& operation, std::map<SessionId, FileId> sessions,
+                         Writers& writers) {
+  std::vector<KeyRange> keys;
+  keys.reserve(sessions.size());
+  for (const auto& entry : sessions) keys.push_back({kSessions.GetKey(entry.first)});
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  for (const auto& [id, file] : sessions) {
+    SF_CO_ASSIGN_OR_RETURN(const auto session,
+                           co_await ReadValue<Marker>(operation.store(), kSessions.GetKey(id)));
+    (session.exists() ? writers.live_sessions[id] : writers.incomplete_file) = file;
+  }
+  co_return Status();
+}
+
+Task<Status> AddIntents(Operation& operation, Writers& writers, const std::vector<KeyValue>& page) {
+  std::map<SessionId, FileId> sessions;
+  for (const KeyValue& entry : page) {
+    SF_CO_ASSIGN_OR_RETURN(const IntentRecord intent, DecodeValue<IntentRecord>(entry));
+    sessions[intent.session] = kIntents.ParseId(entry.key);
+  }
+  co_return co_await AddSessions(operation, std::move(sessions), writers);
+}
+
+Task<Status> AddIndexedIntents(Operation& operation, Writers& writers,
+                               const std::vector<KeyValue>& page) {
+  std::vector<IndexRecord> locations;
+  std::vector<KeyRange> keys;
+  for (const KeyValue& entry : page) {
+    SF_CO_ASSIGN_OR_RETURN(const IndexRecord location, DecodeValue<IndexRecord>(entry));
+    locations.push_back(location);
+    keys.push_back({kIntents.GetKey(location.file, location.id)});
+    keys.push_back({kFiles.GetKey(location.file)});
+  }
+  SnapshotStore& store = operation.store();
+  SF_CO_RETURN_IF_ERROR(co_await store.Prefetch(std::move(keys)));
+  std::map<SessionId, FileId> sessions;
+  for (const auto& [file_id, id, parent] : locations) {
+    SF_CO_ASSIGN_OR_RETURN(const auto intent,
+                           co_await ReadValue<IntentRecord>(store, kIntents.GetKey(file_id, id)));
+    SF_CO_ASSIGN_OR_RETURN(const auto file,
+                           co_await ReadValue<FileInfo>(store, kFiles.GetKey(file_id)));
+    if (intent.exists() && file.value.parent == parent) sessions[intent.value.session] = file_id;
+  }
+  co_return co_await AddSessions(operation, std::move(sessions), writers);
+}
+
+bool MayHaveIntents(const FileInfo& file) {
+  return file.type == FileType::kRegular && file.user_attribute_version != 0;
+}
+
+Task<Result<Writers>> FindWriters(Operation& operation, const FileInfo& file) {
+  Writers writers;
+  if (MayHaveIntents(file)) {
+    auto search = ForEachPage(operation.store(), kIntents.GetChildRange(file.id, kPageSize),
+                              std::bind_front(AddIntents, std::ref(operation), std::ref(writers)));
+    SF_CO_RETURN_IF_ERROR(co_await search);
+  } else if (file.type == FileType::kDirectory) {
+    std::set<FileId> directories = {file.id};
+    SF_CO_ASSIGN_OR_RETURN(const auto prefixes,
+                           co_await ReadIndexPrefixes(operation, std::move(directories)));
+    if (prefixes.empty()) co_return writers;
+    auto search =
+        ForEachPage(operation.store(), MakePrefixRange(prefixes.at(file.id)),
+                    std::bind_front(AddIndexedIntents, std::ref(operation), std::ref(writers)));
+    SF_CO_RETURN_IF_ERROR(co_await search);
+  }
+  co_return writers;
+}
+
+// Returns whether `request` may add intents. A delayed copy must not bring a removed one back.
+Task<Result<bool>> AdmitAdditions(SpaceLimiter& space, Operation& operation,
+                                  const UpdateWriteIntentsRequest& request) {
+  if (request.session == 0) co_return false;
+  const std::string key = kSessions.GetKey(request.session);
+  SF_CO_ASSIGN_OR_RETURN(auto session, co_await operation.Read<SessionRecord>(key));
+  if (!session.exists()) co_return MakeSessionLostError(request.session);
+  if (request.sequence <= session.value.last_lock_sequence) co_return false;
+  session.value.last_lock_sequence = request.sequence;
+  operation.Write(key, session.value);
+  co_return space.CheckFreeSpace(WriteClass::kCreation).ok();
+}
+
+// Deletes each key of `page` for which the key that `get_required_key` returns is missing. Neither
+// kind of key ever comes back.
+Task<Status> DeleteUnreferencedKeys(KeyValueStore& store,
+                                    Result<std::string> (*get_required_key)(const KeyValue&),
+                                    const std::vector<KeyValue>& page) {
+  std::vector<KeyRange> keys;
+  for (const KeyValue& entry : page) {
+    SF_CO_ASSIGN_OR_RETURN(std::string key, get_required_key(entry));
+    keys.push_back({std::move(key)});
+  }
+  Operation operation(store, /*is_retry=*/false);
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(keys));
+  for (std::size_t index = 0; index < page.size(); ++index) {
+    SF_CO_ASSIGN_OR_RETURN(const auto required,
+                           co_await ReadValue<Marker>(operation.store(), keys[index].key));
+    if (required.exists()) continue;
+    operation.Watch(page[index].key, page[index].revision);
+    operation.Delete(page[index].key);
+  }
+  if (!operation.transaction().has_writes()) co_return Status();
+  const Result<Revision> revision = co_await operation.Commit();
+  co_return IsConflict(revision.status()) ? Status() : revision.status();
+}
+
+Result<std::string> GetFileKeyOfIntent(const KeyValue& entry) {
+  return kFiles.GetKey(kIntents.ParseId(entry.key));
+}
+
+Result<std::string> GetIntentKeyOfIndexEntry(const KeyValue& entry) {
+  SF_ASSIGN_OR_RETURN(const IndexRecord location, DecodeValue<IndexRecord>(entry));
+  return kIntents.GetKey(location.file, location.id);
+}
+
+}  // namespace
+
+bool WriterProbes::NeedsAnswer(SessionId session) {
+  if (!has_polled_) entries_.try_emplace(session);
+  const auto entry = entries_.find(session);
+  const bool needs_answer = entry != entries_.end() && !entry->second.is_answered;
+  is_waiting_ |= needs_answer;
+  return needs_answer;
+}
+
+Task<Status> WriterProbes::Poll(KeyValueStore& store) {
+  has_polled_ = true;
+  is_waiting_ = false;
+  std::vector<Task<Status>> polls;
+  for (auto& [session, entry] : entries_) {
+    if (!entry.is_answered) polls.push_back(PollSession(store, session, entry));
+  }
+  co_return co_await WhenAllSucceed(std::move(polls));
+}
+
+Task<Status> WriterProbes::PollSession(KeyValueStore& store, SessionId session, Entry& entry) {
+  SF_CO_ASSIGN_OR_RETURN(entry.is_answered, co_await PollProbe(store, session, entry.probe));
+  co_return Status();
+}
+
+Task<Result<UpdateWriteIntentsReply>> UpdateWriteIntents(SpaceLimiter& space, Operation& operation,
+                                                         const UpdateWriteIntentsRequest& request) {
+  if (request.changes.size() > UpdateWriteIntentsRequest::kMaxChangeCount) {
+    co_return MakeError(EINVAL, "change_count={} exceeds {}", request.changes.size(),
+                        UpdateWriteIntentsRequest::kMaxChangeCount);
+  }
+  std::vector<KeyRange> keys = {{kActiveFormatKey}, {kSessions.GetKey(request.session)}};
+  std::map<std::uint64_t, WriteIntentChange> last_changes;
+  std::set<std::uint64_t> added_ids;
+  for (const WriteIntentChange& change : request.changes) {
+    if (change.action > WriteIntentAction::kAbandon)
+      co_return MakeError(EINVAL, "unknown action={}", static_cast<int>(change.action));
+    last_changes[change.id] = change;
+    keys.push_back({kIntents.GetKey(change.file, change.id)});
+    if (change.action != WriteIntentAction::kAdd) continue;
+    added_ids.insert(change.id);
+    keys.push_back({kFiles.GetKey(change.file)});
+  }
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  SF_CO_RETURN_IF_ERROR(
+      co_await CheckFormatIsActive(operation, UpdateWriteIntentsRequest::kFormatVersion));
+  SF_CO_ASSIGN_OR_RETURN(const bool may_add, co_await AdmitAdditions(space, operation, request));
+
+  UpdateWriteIntentsReply reply;
+  std::vector<IndexRecord> additions;
+  std::set<FileId> directories;
+  for (const auto& [id, change] : last_changes) {
+    const std::string key = kIntents.GetKey(change.file, id);
+    SF_CO_ASSIGN_OR_RETURN(auto intent, co_await operation.Read<IntentRecord>(key));
+    if (change.action == WriteIntentAction::kRemove) {
+      if (intent.exists()) operation.Delete(key);
+      if (!intent.value.index_key.empty()) operation.Delete(intent.value.index_key);
+    } else if (intent.exists()) {
+      reply.existing_ids.push_back(id);
+      intent.value.session = 0;
+      if (change.action == WriteIntentAction::kAbandon) operation.Write(key, intent.value);
+    } else if (may_add && added_ids.contains(id)) {
+      SF_CO_ASSIGN_OR_RETURN(auto file,
+                             co_await operation.Read<FileInfo>(kFiles.GetKey(change.file)));
+      if (!file.exists() || file.value.type != FileType::kRegular) continue;
+      reply.existing_ids.push_back(id);
+      additions.push_back({change.file, id, file.value.parent});
+      directories.insert(file.value.parent);
+      if (MayHaveIntents(file.value)) continue;
+      ++file.value.user_attribute_version;
+      operation.Write(kFiles.GetKey(change.file), file.value);
+    }
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto prefixes,
+                         co_await ReadIndexPrefixes(operation, std::move(directories)));
+  for (const IndexRecord& location : additions) {
+    const bool is_live = last_changes.at(location.id).action == WriteIntentAction::kAdd;
+    WriteIntent(operation, location, is_live ? request.session : 0, prefixes);
+  }
+  if (operation.transaction().has_writes()) {
+    SF_CO_RETURN_IF_ERROR(space.CheckFreeSpace(WriteClass::kEssential));
+    space.NoteWrites(operation.transaction());
+  }
+  co_return reply;
+}
+
+Task<Status> CheckWriteIntents(Operation& operation, const FileInfo& file, WriterProbes& probes) {
+  SF_CO_ASSIGN_OR_RETURN(Writers writers, co_await FindWriters(operation, file));
+  // A mount removes its intents before it closes its session, which may have ended after their
+  // read.
+  if (writers.incomplete_file != 0) {
+    SF_CO_ASSIGN_OR_RETURN(writers, co_await FindWriters(operation, file));
+  }
+  if (writers.incomplete_file != 0)
+    co_return MakeFailedWriteError(writers.incomplete_file, kDeadIntentCause);
+  Status status;
+  for (const auto& [session, written_file] : writers.live_sessions) {
+    if (!probes.NeedsAnswer(session)) continue;
+    status = MakeError(kMetaUnavailableError, "a mount with buffered writes to file={} is silent",
+                       written_file);
+  }
+  co_return status;
+}
+
+Task<Result<std::optional<std::string>>> DescribeDeadWriteIntent(Operation& operation,
+                                                                 const FileInfo& file) {
+  std::optional<std::string> cause;
+  if (!MayHaveIntents(file)) co_return cause;
+  SF_CO_ASSIGN_OR_RETURN(const Writers writers, co_await FindWriters(operation, file));
+  if (writers.incomplete_file != 0) cause = kDeadIntentCause;
+  co_return cause;
+}
+
+Task<Result<bool>> ClearWriteIntents(Operation& operation, const FileInfo& file) {
+  if (!MayHaveIntents(file)) co_return false;
+  // The deletion of a range cannot share a transaction with other calls.
+  const KeyRange range = kIntents.GetChildRange(file.id, 1);
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult first, co_await ReadRange(operation.store(), range));
+  if (first.entries.empty()) co_return false;
+  operation.transaction().deletions.push_back(kIntents.GetChildRange(file.id));
+  co_return true;
+}
+
+Task<Status> CopyDeadWriteIntent(Operation& operation, const FileInfo& original, FileId copy) {
+  SF_CO_ASSIGN_OR_RETURN(const auto cause, co_await DescribeDeadWriteIntent(operation, original));
+  if (!cause) co_return Status();
+  std::set<FileId> directories = {original.parent};
+  SF_CO_ASSIGN_OR_RETURN(const auto prefixes,
+                         co_await ReadIndexPrefixes(operation, std::move(directories)));
+  WriteIntent(operation, {.file = copy, .id = copy, .parent = original.parent}, /*session=*/0,
+              prefixes);
+  co_return Status();
+}
+
+Task<Status> DeleteObsoleteWriteIntents(KeyValueStore& store) {
+  auto intents =
+      ForEachPage(store, kIntents.GetRange(0, kPageSize),
+                  std::bind_front(DeleteUnreferencedKeys, std::ref(store), GetFileKeyOfIntent));
+  SF_CO_RETURN_IF_ERROR(co_await intents);
+  auto index = ForEachPage(
+      store, MakePrefixRange(std::string(kIndexPrefix)),
+      std::bind_front(DeleteUnreferencedKeys, std::ref(store), GetIntentKeyOfIndexEntry));
+  co_return co_await index;
+}
+
+}  // namespace stripeflow::meta
