@@ -21,7 +21,7 @@ A mark at each open that the close removes would also cover a mount that dies. I
 **Cost.** A failing `close` waits for one commit, or for a second timeout if no metadata can change. While a mount has buffered writes, a rename that replaces a file needs one more lookup.
 A program that writes the file again without truncating it cannot rename it until someone removes the attribute. The attribute is an ordinary one, so no format changes, but a metadata service of release 0.5.0 ignores it.
 
-**What remains.** A mount that dies has [an entry of its own](killed-mount-loses-checkpoint.md). A rename of the directory, or an unlink of the old checkpoint, is not refused.
+**What remains.** A mount that dies and a rename of the directory have [an entry of their own](killed-mount-loses-checkpoint.md). An unlink of the old checkpoint is not refused.
 A process outside the mount's PID namespace shows no signals, so even SIGKILL leaves its `close` waiting until the writes end. Dropping them for every signal was the bug.
 
 **Test.** `FailedBufferedWriteTest` and `StalledBufferTest`.

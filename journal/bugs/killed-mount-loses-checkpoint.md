@@ -1,21 +1,35 @@
 # A rename replaced a checkpoint with the file of a killed mount
 
-**Found by** the fix for [a handled signal](handled-signal-destroys-checkpoint.md), which left it open. A mount was killed with a buffered write, the program ignored the error of `close`, and a rank on another host renamed the file.
+**Found by** the fix for [a handled signal](handled-signal-destroys-checkpoint.md), which left it open. A mount was killed with a buffered write, the program ignored the error of `close`, and a rank on another host renamed the file or its directory.
 
-**Cause.** Only the mount stored the attribute that refuses the rename.
+**Cause.** Only the mount stored the attribute that refuses the rename, and nothing checked a directory's files.
 
-**Fix.** The loss needs a program that returns from its `close`, so its host is alive, and so is `sf-fuse-abort`. The mount lists the files with unfinished writes in memory that it shares with that child.
-The child now holds the mount's own FUSE device, so not even a request that the mount had read ends with the mount. It stores the attributes first, and fails the calls afterwards.
+**First fix, since removed.** The child `sf-fuse-abort` held the FUSE device and marked the files from a table in shared memory. It missed a SIGKILL of the whole control group, `umount -f` and directories.
+A dead or stopped mount also blocked its calls for up to `--timeout` while no metadata could change.
+
+**Fix.** A [write intent](../../docs/internals/mount.md#write-behind) in etcd precedes a file's first buffered write, and a successful `close` or `fsync` removes it. Nothing runs at a death.
+A rename that finds an intent probes its session, as [a lock query](sqlite-trusts-index-of-killed-mount.md) does (`specs/write_intent.pml`). The table and the child's work are deleted.
+
+A mount that had been cut off also marked a file that another host had emptied, rewritten and extended with `ftruncate`. The emptying now deletes the intent, which tells the mount.
 
 | Other option | Why it was not built |
 |---|---|
-| A mark in etcd before the first buffered write | It costs two commits for each file and host, all on one record for a shared file. A rename of a file that is still open would have to wait for proof that each marking mount lives. |
-| The homes mark the file when a connection with unreleased versions ends | That races with the rename. |
-| Each rename asks the homes | It is a size query for each rename, and a server's restart forgets the answer. |
+| The intent in the transaction of the create | It saves one commit, but only for the creating host. A rank's `O_TRUNC` would then delete the intents of ranks that have only opened the file. |
+| One intent for each mount and directory | A death would refuse the complete files too, and each rename would probe every host. |
+| A directory's rename reads all intents | With a directory for each of 20,000 ranks, that is quadratic. The index by path makes it one range. |
+| A key for each ancestor | It multiplies the writes by the depth. |
+| The homes mark the file when a connection ends | That races with the rename. |
+| A truncate probes the writers before it deletes their intents | Each restart with `O_TRUNC` would wait for the dead mount's lease. |
 
-**Cost, counted.** Three stores for each buffered write, and a mutex when a file's buffer becomes used or empty. No message.
-While no metadata can change, calls on a mount that has died with buffered writes wait for up to `--timeout`, where they failed at once. The first version of the test hung in that way, with one of two servers paused.
+**Cost, counted.** For each file and host, two more requests to the service. The first puts the intent, its index entry (not in the root directory) and, once for a file, its record. The second deletes both keys.
+A mount has one request in progress, with up to 256 changes, and one session. No outcome is stored and no witness flushes. A program that calls `fsync` after each write pays that each time.
+A rename, link or emptying truncate of a file that was ever buffered reads one more range, and a directory's rename also reads its ancestors.
+A rename waits up to 2 s beside a living writer, and about 12 s after a death.
 
-**What remains.** A SIGKILL of the whole control group takes the child too, and so does the death of a mount that is the first process of its PID namespace. `umount -f` ends the calls in the kernel before anything is marked. Only the mark in etcd would cover both.
+**What remains.**
 
-**Test.** `KilledMountTest`. `tests/known_issues/killed_mount_lets_rename_lose_checkpoint.py` kills the children too.
+- Before format version 9 is active, a killed mount marks nothing, as in release 0.5.0.
+- If another host empties the file between two buffered writes of a mount that does not learn of it and then dies, the intent is gone. That truncate has already cut the first write.
+- If the file or an ancestor moves to another parent while it has an intent, the index keeps the old path. The file itself is still refused.
+
+**Test.** `KilledMountTest`, `CutOffWriterTest`, `FailedBufferedWriteTest.TheDirectoryOfTheFileGetsNoNewName` and `WriteIntentTest`.

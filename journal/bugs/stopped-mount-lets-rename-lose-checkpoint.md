@@ -9,6 +9,6 @@ After an outage of over 12 s, the file was never marked.
 
 **Fix.** A cancelled `close` keeps its writes for the shutdown's flush, and fails only once each buffered write is durable or its file is marked. The shutdown tries that for one `--timeout`, as the child does after SIGKILL.
 
-**Cost.** A mount with unfinished buffered writes outlasts SIGTERM for as long as no metadata can change, up to that timeout.
+[Write intents](killed-mount-loses-checkpoint.md) have since replaced that wait, which made a mount outlast SIGTERM while no metadata could change.
 
 **Test.** `StoppedMountTest`.
