@@ -2,11 +2,23 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+#include <span>
 #include <system_error>
 
 #include "base/system_clock.h"
 
 namespace stripeflow {
+namespace {
+
+constexpr Duration kIdleTimeout = 2s;
+
+Duration ReadCpuTime(std::thread& thread) {
+  clockid_t clock{};
+  return pthread_getcpuclockid(thread.native_handle(), &clock) == 0 ? ReadClock(clock) : Duration();
+}
+
+}  // namespace
 
 ThreadPool::ThreadPool(EventLoop& loop, std::string name, std::size_t max_thread_count)
     : loop_(loop), name_(std::move(name)), max_thread_count_(max_thread_count) {}
@@ -18,6 +30,7 @@ ThreadPool::~ThreadPool() {
   }
   for (Worker& worker : workers_) worker.wakeup.notify_one();
   for (Worker& worker : workers_) worker.thread.join();
+  for (Worker& worker : retired_workers_) worker.thread.join();
 }
 
 void ThreadPool::Run(Callback work, Callback on_done) {
@@ -42,6 +55,7 @@ void ThreadPool::WakeWorkerIfNeeded(std::unique_lock<std::mutex>& lock) {
   if (queued_.empty() || is_waking_ || idle_workers_.empty()) return lock.unlock();
   Worker& worker = *idle_workers_.back();
   idle_workers_.pop_back();
+  min_idle_count_ = std::min(min_idle_count_, idle_workers_.size());
   worker.is_idle = false;
   is_waking_ = true;
   lock.unlock();
@@ -51,12 +65,8 @@ void ThreadPool::WakeWorkerIfNeeded(std::unique_lock<std::mutex>& lock) {
 Status ThreadPool::EnsureThread() { return workers_.empty() ? StartThread() : Status(); }
 
 Duration ThreadPool::GetCpuTime() {
-  Duration total{};
-  for (Worker& worker : workers_) {
-    clockid_t clock{};
-    if (pthread_getcpuclockid(worker.thread.native_handle(), &clock) == 0)
-      total += ReadClock(clock);
-  }
+  Duration total = retired_cpu_time_;
+  for (Worker& worker : workers_) total += ReadCpuTime(worker.thread);
   return total;
 }
 
@@ -68,7 +78,32 @@ Status ThreadPool::StartThread() {
     workers_.pop_back();
     return MakeSystemError("cannot start the thread " + name_, error.code().value());
   }
+  if (workers_.size() > 1 && !retirement_timer_.is_pending())
+    retirement_timer_.StartAfter(kIdleTimeout, [this] { RetireIdleThreads(); });
   return {};
+}
+
+void ThreadPool::RetireIdleThreads() {
+  for (Worker& worker : std::exchange(retired_workers_, {})) worker.thread.join();
+  std::unique_lock lock(mutex_);
+  // A queued job may count on an idle thread that has not been woken yet.
+  const std::size_t needed_count = std::max<std::size_t>(queued_.size() + running_count_, 1);
+  const std::size_t retired_count =
+      std::min(min_idle_count_, workers_.size() - std::min(needed_count, workers_.size()));
+  for (Worker* worker : std::span(idle_workers_).first(retired_count)) {
+    retired_cpu_time_ += ReadCpuTime(worker->thread);
+    worker->is_retired = true;
+    worker->wakeup.notify_one();
+  }
+  idle_workers_.erase(idle_workers_.begin(), idle_workers_.begin() + retired_count);
+  min_idle_count_ = idle_workers_.size();
+  lock.unlock();
+  for (auto worker = workers_.begin(); worker != workers_.end();) {
+    const auto current = worker++;
+    if (current->is_retired) retired_workers_.splice(retired_workers_.end(), workers_, current);
+  }
+  if (workers_.size() + retired_workers_.size() > 1)
+    retirement_timer_.StartAfter(kIdleTimeout, [this] { RetireIdleThreads(); });
 }
 
 void ThreadPool::RunJobs(Worker& worker) {
@@ -79,8 +114,9 @@ void ThreadPool::RunJobs(Worker& worker) {
       worker.is_idle = true;
       idle_workers_.push_back(&worker);
       // condition_variable::wait would make libstripeflow need the libstdc++ of GCC 12.
-      while (!is_stopping_ && worker.is_idle)
+      while (!is_stopping_ && worker.is_idle && !worker.is_retired)
         pthread_cond_wait(worker.wakeup.native_handle(), mutex_.native_handle());
+      if (worker.is_retired) return;
       is_waking_ = false;
       continue;
     }

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -13,8 +14,9 @@
 
 namespace stripeflow {
 
-// The production Executor. It starts a thread only when all others are busy. Use and destroy it on
-// `loop`, which must outlive it. The caller bounds the number of queued jobs.
+// The production Executor. It starts a thread only when all others are busy, and ends all but one
+// once they have been idle for some seconds. Use and destroy it on `loop`, which must outlive it.
+// The caller bounds the number of queued jobs.
 //
 // A wake-up costs more than a short job. So the loop wakes one thread for all jobs of its current
 // events, and each thread that leaves a job in the queue wakes the next before it starts its own.
@@ -41,9 +43,12 @@ class ThreadPool final : public Executor {
     std::thread thread;
     std::condition_variable wakeup;
     bool is_idle = false;
+    bool is_retired = false;
   };
 
   Status StartThread();
+  // Ends the threads that have stayed idle since the previous call.
+  void RetireIdleThreads();
   // Releases `lock`.
   void WakeWorkerIfNeeded(std::unique_lock<std::mutex>& lock);
   void RunJobs(Worker& worker);
@@ -52,13 +57,17 @@ class ThreadPool final : public Executor {
   EventLoop& loop_;
   const std::string name_;
   const std::size_t max_thread_count_;
-  std::deque<Worker> workers_;
+  std::list<Worker> workers_;
+  std::list<Worker> retired_workers_;  // They are joined later, so that the loop does not wait.
+  Duration retired_cpu_time_{};
+  Timer retirement_timer_{loop_};
   bool is_wakeup_deferred_ = false;
   LifetimeGuard guard_;
 
   std::mutex mutex_;
   // The last one is woken first, because its stack and heap are the likeliest to be cached.
   std::vector<Worker*> idle_workers_;
+  std::size_t min_idle_count_ = 0;
   // Whether a worker has been woken, and has not yet looked at the queue.
   bool is_waking_ = false;
   std::deque<Job> queued_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <latch>
 
 #include "base/async.h"
@@ -27,6 +28,34 @@ TEST(ThreadPoolTest, RunsAsManyBlockedJobsAtOnceAsItHasThreads) {
                });
     }
     ASSERT_TRUE(loop->RunTask(done.WaitUntil(loop->Now() + 1min))) << "round=" << round;
+  }
+}
+
+TEST(ThreadPoolTest, EndsIdleThreadsAndStartsOthersLater) {
+  constexpr int kThreadCount = 20;
+  static std::atomic<int> live_count = 0;
+  struct ThreadCounter {
+    ThreadCounter() { ++live_count; }
+    ~ThreadCounter() { --live_count; }
+  };
+  const std::unique_ptr<EpollLoop> loop = *EpollLoop::Create();
+  ThreadPool pool(*loop, "test", kThreadCount);
+  for (int round = 0; round < 2; ++round) {
+    std::latch all_started(kThreadCount);
+    int finished_count = 0;
+    for (int index = 0; index < kThreadCount; ++index) {
+      pool.Run(
+          [&] {
+            thread_local const ThreadCounter counter;
+            all_started.arrive_and_wait();
+          },
+          [&] { ++finished_count; });
+    }
+    const TimePoint deadline = loop->Now() + 1min;
+    while ((finished_count < kThreadCount || live_count > 1) && loop->Now() < deadline)
+      loop->RunTask(Promise<bool>(*loop).WaitUntil(loop->Now() + 10ms));
+    ASSERT_EQ(finished_count, kThreadCount);
+    ASSERT_EQ(live_count, 1);
   }
 }
 
