@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/output.h"
+#include "cli/service_log.h"
 
 namespace stripeflow {
 namespace {
@@ -43,7 +44,7 @@ void MonitoringOptions::SetLogFormat() const {
   formatter->add_flag<MessageFormatter>('*', logs_json_)
       .set_pattern(logs_json_ ? R"({"time":"%Y-%m-%dT%H:%M:%S.%e%z","level":"%l","message":%*})"
                               : "[%Y-%m-%d %H:%M:%S.%e] [%l] %*");
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("service"));
+  SetServiceLog("service", std::make_shared<spdlog::sinks::stderr_sink_mt>());
   spdlog::set_formatter(std::move(formatter));
 }
 

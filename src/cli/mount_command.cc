@@ -13,6 +13,7 @@
 #include "base/text_file.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/service_log.h"
 #include "cli/signals.h"
 #include "cluster/cluster_monitor.h"
 #include "config/client_config.h"
@@ -38,7 +39,8 @@ std::size_t GetDefaultSharedMemorySize() {
 Status DetachFromCaller() {
   const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC));
   if (!null_device.is_valid() || ::chdir("/") != 0) return MakeSystemError("detach the mount");
-  spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "stripeflow", LOG_PID, LOG_DAEMON));
+  SetServiceLog("mount", std::make_shared<spdlog::sinks::syslog_sink_mt>(
+                             "stripeflow", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false));
   for (int descriptor = 0; descriptor <= STDERR_FILENO; ++descriptor) {
     ::dup2(null_device.get(), descriptor);
   }
@@ -103,7 +105,7 @@ class MountCommand final : public Command {
     options_.mount_point = std::filesystem::absolute(options_.mount_point, error);
     if (error) return MakeSystemError("resolve the mount point", error.value());
     if (!is_foreground_) return ServeInBackground();
-    spdlog::set_default_logger(spdlog::stderr_logger_mt("mount"));
+    SetServiceLog("mount", std::make_shared<spdlog::sinks::stderr_sink_mt>());
     return Serve([] { return Status(); });
   }
 
