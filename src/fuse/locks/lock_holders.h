@@ -6,6 +6,7 @@
 
 #include "fuse/callers/descriptor_snapshot.h"
 #include "fuse/cluster_link.h"
+#include "fuse/locks/lock_queues.h"
 
 namespace stripeflow::mount {
 
@@ -66,6 +67,7 @@ class LockHolders {
   bool NeedsFlush(pid_t thread_id) const;
   // For the tasks that refer to this object.
   TaskScope& tasks() { return tasks_; }
+  LockQueueTable& queues() { return queues_; }
 
   bool Contains(const Key& key) const { return holders_.contains(key); }
   // Returns the session under which `key` holds any range, or 0.
@@ -105,6 +107,7 @@ class LockHolders {
 
   std::map<Key, Holder> holders_;
   std::uint64_t last_record_id_ = 0;
+  LockQueueTable queues_;
   TaskScope tasks_;
 };
 

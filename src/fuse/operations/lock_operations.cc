@@ -4,6 +4,7 @@
 
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
+#include "base/task_group.h"
 #include "fuse/callers/caller.h"
 #include "fuse/callers/caller_intent.h"
 #include "fuse/locks/close_monitor.h"
@@ -17,6 +18,7 @@ namespace {
 // waits this long for a lock that its holder may already have given up. So does fcntl for an open
 // file description lock, and where a close may send no flush request.
 constexpr Duration kReleaseGracePeriod = 250ms;
+constexpr Duration kOwnerPollInterval = 250ms;
 
 FileLock MakeUnlock(const LockHolders::Key& owner) {
   return {.kind = owner.first, .owner = owner.second};
@@ -193,10 +195,47 @@ Task<Status> Lock(Shard& shard, const LockCall& call, FileLock lock, TimePoint w
     if (is_held.status().code() != EAGAIN || shard.loop().Now() >= wait_deadline) {
       co_return is_held.status();
     }
-    if (wait_deadline == TimePoint::max())
-      call.request.SetInterruptPolicy(InterruptPolicy::kAnySignal);
     SF_CO_RETURN_IF_ERROR(co_await shard.link().WaitForLock(node.id, lock, wait_deadline));
+  }
+}
+
+// Returns once the byte of `queue` had no conflict. The caller is then the first waiter, unless its
+// owner holds that byte: the earlier waiters may be waiting for it.
+Task<Result<Semaphore::Permit>> WaitInQueue(Shard& shard, FileNode& node, LockQueue& queue,
+                                            FileLock lock) {
+  lock.start = queue.offset;
+  lock.end = queue.offset + 1;
+  RunningTask<Semaphore::Permit> acquisition(shard.loop(), queue.first_waiter.Acquire());
+  bool is_first = false;
+  while (!is_first && node.lock_holders.GetFirstRecordedPart(lock).mode == LockMode::kUnlocked)
+    is_first = co_await acquisition.WaitUntil(shard.loop().Now() + kOwnerPollInterval);
+  Semaphore::Permit permit = is_first ? acquisition.TakeResult() : nullptr;
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().WaitForLock(node.id, lock, TimePoint::max()));
+  co_return permit;
+}
+
+// Lock without a deadline. A handover costs one attempt on each mount that has waiters.
+Task<Status> WaitAndLock(Shard& shard, const LockCall& call, FileLock lock) {
+  ClusterLink& link = shard.link();
+  FileNode& node = *call.handle.node;
+  LockQueueTable& queues = node.lock_holders.queues();
+  std::shared_ptr<LockQueue> queue = queues.Find(lock);
+  while (true) {
+    Semaphore::Permit permit;
+    if (queue) {
+      call.request.SetInterruptPolicy(InterruptPolicy::kAnySignal);
+      SF_CO_ASSIGN_OR_RETURN(permit, co_await WaitInQueue(shard, node, *queue, lock));
+    }
     call.request.SetInterruptPolicy(InterruptPolicy::kTermination);
+    const Status status = co_await Lock(shard, call, lock, TimePoint::min());
+    if (status.code() != EAGAIN) co_return status;
+    call.request.SetInterruptPolicy(InterruptPolicy::kAnySignal);
+    const Result<std::optional<FileLock>> conflict =
+        co_await link.session().TestLock(node.id, lock, link.GetDeadline());
+    if (conflict.status().code() != ETIMEDOUT) SF_CO_RETURN_IF_ERROR(conflict);
+    permit.reset();
+    queue =
+        conflict.ok() && *conflict ? queues.FindOrCreate(shard.loop(), lock, **conflict) : nullptr;
   }
 }
 
@@ -222,10 +261,12 @@ Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, Fil
   if (kind == CallKind::kOpenFileLock) lock.pid = 0;
   call.requester = {ReadProcessId(request.caller().pid), handle.can_write(),
                     kind == CallKind::kProcessLock};
-  TimePoint wait_deadline = waits ? TimePoint::max() : TimePoint::min();
-  if (lock.kind == LockKind::kFlock || shard.mount().connection().flush_takes_lock) {
-    wait_deadline = std::max(wait_deadline, shard.loop().Now() + kReleaseGracePeriod);
-  }
+  TimePoint wait_deadline = TimePoint::min();
+  if (lock.kind == LockKind::kFlock || shard.mount().connection().flush_takes_lock)
+    wait_deadline = shard.loop().Now() + kReleaseGracePeriod;
+  const auto acquire = [&] {
+    return waits ? WaitAndLock(shard, call, lock) : Lock(shard, call, lock, wait_deadline);
+  };
   if (lock.kind == LockKind::kFlock) {
     if (handle.node->lock_holders.FindSession(GetHolderKey(lock)) != 0) {
       // As on a local file system, a conversion that conflicts gives up the old lock. Otherwise two
@@ -235,12 +276,12 @@ Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, Fil
       const FileLock unlock = MakeUnlock(GetHolderKey(lock));
       SF_CO_RETURN_IF_ERROR(co_await Unlock(shard, call, unlock));
     }
-    co_return co_await Lock(shard, call, lock, wait_deadline);
+    co_return co_await acquire();
   }
   const bool needs_close_monitor = shard.mount().connection().flush_takes_lock;
   if (needs_close_monitor) co_await ReleaseLocksIfClosed(shard, *handle.node, GetHolderKey(lock));
   while (true) {
-    const Status status = co_await Lock(shard, call, lock, wait_deadline);
+    const Status status = co_await acquire();
     if (status.ok()) break;
     if (status.code() != EAGAIN) co_return status;
     SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
