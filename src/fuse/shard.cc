@@ -5,6 +5,7 @@
 #include "base/scope_exit.h"
 #include "base/task_group.h"
 #include "fuse/connection/handshake.h"
+#include "fuse/connection/poll_time.h"
 #include "fuse/jobs/load_reporter.h"
 #include "fuse/mount.h"
 #include "fuse/operations/claim_operations.h"
@@ -23,11 +24,6 @@ constexpr std::size_t kMaxExecutorThreadCount = SIZE_MAX;
 constexpr Duration kShutdownTimeout = 10s;
 constexpr Duration kFailureMarkerTimeout = 2s;
 constexpr Duration kCloseSessionTimeout = 2s;
-
-// All waiting requests poll at the same times, so that they wake their thread only once.
-TimePoint GetNextPollTime(TimePoint now) {
-  return now + kInterruptPollInterval - now.time_since_epoch() % kInterruptPollInterval;
-}
 
 }  // namespace
 
@@ -119,7 +115,7 @@ Task<Status> Shard::WaitUnlessInterrupted(Request& request, Task<Status> task) {
   const TimePoint start_time = loop_->Now();
   RunningTask<Status> running_task(*loop_, std::move(task));
   while (true) {
-    const bool is_done = co_await running_task.WaitUntil(GetNextPollTime(loop_->Now()));
+    const bool is_done = co_await running_task.WaitUntil(GetNextPollTime(start_time, loop_->Now()));
     if (is_done) co_return running_task.TakeResult();
     TimePoint progress_time = std::max(start_time, request.progress_time());
     // Most calls on a file first wait for its buffered writes.
