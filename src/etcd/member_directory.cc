@@ -15,7 +15,6 @@ namespace stripeflow {
 namespace {
 
 constexpr const char* kMemberPath = "/member";
-constexpr const char* kLogPath = "/member/wal";
 constexpr const char* kStampPath = "/member/stamp";
 // Holds the change time of the stamp, which the stamp cannot hold itself.
 constexpr const char* kStampTimePath = "/member/stamp_time";

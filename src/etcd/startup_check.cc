@@ -13,6 +13,7 @@
 #include "etcd/peer_proxy.h"
 #include "etcd/rollback_record.h"
 #include "etcd/startup_listener.h"
+#include "etcd/write_ahead_log.h"
 #include "net/epoll_loop.h"
 #include "net/socket_address.h"
 
@@ -307,7 +308,10 @@ class StartupCheck {
     if (entry == RaftEntryId() || *peer_end < entry) return {};
     // A shorter log would keep its own entries of a term that this log has too.
     if (!is_peer_ahead && peer_end->term != entry.term) return {};
-    if (data_.log_end >= entry && data_.log_end.term == peer_end->term) return {};
+    // Until the services have moved the leadership, the current log can have the term of `entry`.
+    const bool is_entry_distinct = entry.term != announcement->progress.entry.term;
+    if (is_entry_distinct && data_.log_end >= entry && data_.log_end.term == peer_end->term)
+      return {};
     return MakeError(
         EAGAIN,
         "an operator: the member at {} was rolled back with others, so data_directory={} may hold "
@@ -406,6 +410,8 @@ Result<EtcdMember> PrepareMember(EtcdMember member) {
     if (plan.log_source) SF_RETURN_IF_ERROR(CatchUpLog(member, *plan.log_source));
     member.missing_indexes = plan.missing_indexes;
   }
+  if (member.forces_new_cluster && data.state != MemberDataState::kEmpty)
+    SF_RETURN_IF_ERROR(CommitLogEnd(member.data_directory + kLogPath));
   if (data.state != MemberDataState::kOriginal) {
     SF_RETURN_IF_ERROR(StampMemberDirectory(member.data_directory));
   }

@@ -1,6 +1,8 @@
 #include "etcd/write_ahead_log.h"
 
 #include <etcd_kv.pb.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -8,6 +10,8 @@
 #include <optional>
 
 #include "base/crc32c.h"
+#include "base/file_descriptor.h"
+#include "base/text_file.h"
 
 namespace stripeflow {
 namespace {
@@ -15,12 +19,18 @@ namespace {
 // A frame starts with the size of its record in 56 bits, followed by the size of its padding.
 constexpr int kSizeBitCount = 56;
 constexpr std::uint64_t kFrameAlignment = 8;
+constexpr std::uint64_t kPaddingFlag = 0x80;
 constexpr std::uint64_t kMaxRecordSize = 64 * kMiB;
 
 struct LogFileEnd {
   std::optional<RaftEntryId> last_entry;
   // A snapshot from the leader replaces the entries before it, once a state record commits it.
   RaftEntryId last_snapshot;
+  etcd::LogState state;
+  // Of the intact records.
+  std::streamoff size = 0;
+  std::uint32_t crc = 0;
+  bool is_torn = false;
 };
 
 std::optional<etcd::LogRecord> ReadRecord(std::istream& file) {
@@ -41,13 +51,14 @@ Result<LogFileEnd> ReadLogFile(const std::string& path) {
   std::ifstream file(path, std::ios::binary);
   if (!file) return MakeSystemError("open " + path);
   LogFileEnd end;
-  std::uint32_t crc = 0;
   RaftEntryId newest_snapshot;
-  std::uint64_t committed_index = 0;
   while (const std::optional<etcd::LogRecord> record = ReadRecord(file)) {
-    crc = record->type() == etcd::LogRecord::CRC ? record->crc()
-                                                 : ComputeCrc32c(AsBytes(record->data()), crc);
-    if (crc != record->crc()) break;
+    if (record->type() != etcd::LogRecord::CRC &&
+        record->crc() != ComputeCrc32c(AsBytes(record->data()), end.crc)) {
+      break;
+    }
+    end.crc = record->crc();
+    end.size = file.tellg();
     etcd::LogEntry entry;
     etcd::LogSnapshot snapshot;
     etcd::LogState state;
@@ -57,12 +68,26 @@ Result<LogFileEnd> ReadLogFile(const std::string& path) {
                snapshot.ParseFromString(record->data())) {
       newest_snapshot = std::max(newest_snapshot, {snapshot.term(), snapshot.index()});
     } else if (record->type() == etcd::LogRecord::STATE && state.ParseFromString(record->data())) {
-      committed_index = state.committed_index();
+      end.state = state;
     }
-    if (newest_snapshot.index <= committed_index) end.last_snapshot = newest_snapshot;
+    if (newest_snapshot.index <= end.state.committed_index()) end.last_snapshot = newest_snapshot;
   }
   if (file.bad()) return MakeSystemError("read " + path, EIO);
+  // The rest of a file is preallocated.
+  std::uint64_t header = 0;
+  file.clear();
+  file.seekg(end.size).read(reinterpret_cast<char*>(&header), sizeof(header));
+  end.is_torn = header != 0;
   return end;
+}
+
+std::string EncodeFrame(const etcd::LogRecord& record) {
+  std::string bytes = record.SerializeAsString();
+  std::uint64_t header = bytes.size();
+  const std::uint64_t padding_size = (kFrameAlignment - header % kFrameAlignment) % kFrameAlignment;
+  if (padding_size != 0) header |= (kPaddingFlag | padding_size) << kSizeBitCount;
+  bytes.append(padding_size, '\0');
+  return bytes.insert(0, reinterpret_cast<const char*>(&header), sizeof(header));
 }
 
 }  // namespace
@@ -87,6 +112,30 @@ Result<RaftEntryId> ReadLogEnd(const std::string& log_directory) {
     if (end.last_entry) return std::max(log_end, *end.last_entry);
   }
   return log_end;
+}
+
+Status CommitLogEnd(const std::string& log_directory) {
+  SF_ASSIGN_OR_RETURN(const std::vector<std::string> paths, ListLogFiles(log_directory));
+  const std::string& path = paths.back();
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+  if (!file.is_valid()) return MakeSystemError("open " + path);
+  // A running member holds this lock.
+  const struct flock lock = {.l_type = F_WRLCK};
+  if (::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return MakeSystemError("lock " + path);
+  SF_ASSIGN_OR_RETURN(const RaftEntryId log_end, ReadLogEnd(log_directory));
+  SF_ASSIGN_OR_RETURN(LogFileEnd end, ReadLogFile(path));
+  if (end.is_torn || end.state.committed_index() >= log_end.index) return {};
+  end.state.set_term(std::max(end.state.term(), log_end.term));
+  end.state.set_committed_index(log_end.index);
+  etcd::LogRecord record;
+  record.set_type(etcd::LogRecord::STATE);
+  record.set_data(end.state.SerializeAsString());
+  record.set_crc(ComputeCrc32c(AsBytes(record.data()), end.crc));
+  if (::lseek(file.get(), end.size, SEEK_SET) < 0 ||
+      !WriteFully(file.get(), AsBytes(EncodeFrame(record)))) {
+    return MakeSystemError("write " + path);
+  }
+  return {};
 }
 
 }  // namespace stripeflow

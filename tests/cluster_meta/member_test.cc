@@ -42,7 +42,7 @@ class EtcdMemberTest : public EtcdFixture {
   void CommitAndStopMembers() {
     cluster_.Kill(Etcd(2));
     ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
-    // A member logs that an entry is committed with the next one, and --force-new-cluster needs it.
+    // Member 0 has flushed the create before it applies a later entry.
     ASSERT_TRUE(IsServing(0));
     cluster_.Kill(Etcd(0));
     cluster_.Kill(Etcd(1));
@@ -500,6 +500,21 @@ TEST_F(EtcdMemberTest, MembersJoinInTurnAfterAForcedNewCluster) {
   }
   cluster_.Kill(Etcd(0));
   EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+}
+
+// A member logs that an entry is committed only with the next one.
+TEST_F(EtcdMemberTest, AForcedNewClusterKeepsTheLastAcknowledgedEntry) {
+  for (std::uint32_t index = 0; index < 3; ++index) cluster_.Kill(Meta(index));
+  MakeLeader(1);
+  cluster_.Kill(Etcd(2));
+  const Transaction write{.puts = {{"/last", "value"}}};
+  ASSERT_TRUE(IsOk(loop_->RunTask(client_->Execute(1, write, 1min))));
+  cluster_.Kill(Etcd(0));
+  cluster_.Kill(Etcd(1));
+  cluster_.Start(Etcd(0), {"--force-new-cluster"});
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(0); }));
+  const KeyRange key{"/last"};
+  EXPECT_EQ(GetValue(loop_->RunTask(client_->ReadLocally(0, key, 1min))).entries.size(), 1);
 }
 
 TEST_F(EtcdMemberTest, AMemberWithoutAMajoritySavesNoBackup) {

@@ -34,7 +34,13 @@ void EtcdProgressExchange::SetClusterId(std::uint64_t cluster_id) {
 
 bool EtcdProgressExchange::MergeProgress(const EtcdProgress& progress) {
   const bool is_foreign = cluster_id_ != 0 && progress.cluster_id != cluster_id_;
+  const EtcdProgress previous = progress_;
   const bool has_later_entry = !is_foreign && progress_.Merge(progress);
+  // A change of the same term precedes the rollback, although this service learns of it only now.
+  if (progress_.generation == previous.generation && progress_.entry.term == previous.entry.term)
+    progress_.rolled_back_entry = std::max(progress_.rolled_back_entry, found_entry_);
+  else
+    found_entry_ = {};
   database_.AnnounceProgress(progress_);
   return has_later_entry;
 }
@@ -64,6 +70,7 @@ Task<Result<RaftEntryId>> EtcdProgressExchange::GetDistinctEntry() {
 }
 
 void EtcdProgressExchange::AnnounceRollback(const RaftEntryId& entry) {
+  found_entry_ = std::max(found_entry_, entry);
   progress_.rolled_back_entry = std::max(progress_.rolled_back_entry, entry);
   database_.AnnounceProgress(progress_);
 }

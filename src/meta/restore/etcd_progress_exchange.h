@@ -26,10 +26,11 @@ class EtcdProgressExchange {
   // From then on it ignores the progress of other clusters.
   void SetClusterId(std::uint64_t cluster_id);
   void Advance(const EtcdProgress& progress);
+  const EtcdChange& last_change() const { return progress_.last_change; }
   // Returns a committed entry of a rolled-back etcd. If its term is that of the current members'
   // last entry, it first starts another one, since the two logs would look alike.
   Task<Result<RaftEntryId>> GetDistinctEntry();
-  // Announces that the log with `entry` is rolled back, until the next change.
+  // Announces that the log with `entry` is rolled back, until a change in a later term.
   void AnnounceRollback(const RaftEntryId& entry);
   Task<Result<ExchangeEtcdProgressReply>> Exchange(SessionPtr session,
                                                    ExchangeEtcdProgressRequest request);
@@ -85,7 +86,8 @@ class EtcdProgressExchange {
   const bool expects_keepers_;
   std::uint64_t cluster_id_ = 0;
   EtcdProgress progress_;
-  bool is_progress_sent_ = true;             // Some server has got the entry of `progress_`.
+  RaftEntryId found_entry_;       // Of AnnounceRollback, while `progress_` stays in its term.
+  bool is_progress_sent_ = true;  // Some server has got the entry of `progress_`.
   std::list<DelayedReply> delayed_replies_;  // Oldest first.
   std::map<ServerId, Witness> witnesses_;
   Revision view_revision_ = 0;

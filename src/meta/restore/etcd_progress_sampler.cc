@@ -55,8 +55,11 @@ Task<Result<TransactionResult>> EtcdProgressSampler::Execute(Transaction transac
     generation_ = guard_.generation();
     // After a restore, the revision may be lower than before.
     required_revision_ = sampled_revision_ = 0;
+    sampled_term_ = 0;
     latest_observation_.reset();
   }
+  if (std::exchange(start_revision_, guard_.start_revision()) != start_revision_)
+    latest_observation_.reset();
   const bool has_new_witnesses =
       !latest_observation_ || witnesses.revision > latest_observation_->witnesses.revision;
   if (has_new_witnesses) announced_revision_.reset();
@@ -90,12 +93,15 @@ Task<Status> EtcdProgressSampler::WaitForSample(Revision revision) {
   const TimePoint deadline = deadline_ = loop_.Now() + kSampleTimeout;
   required_revision_ = std::max(required_revision_, revision);
   if (worker_.size() == 0) worker_.Spawn(SampleProgress());
-  while (sampled_revision_ < revision) {
+  for (const std::uint64_t term = term_; sampled_revision_ < revision;) {
     if (loop_.Now() >= deadline) {
       co_return MakeError(kMetaUnavailableError,
                           "etcd has not reported the progress of revision={}", revision);
     }
     co_await sampled_.WaitUntil(deadline);
+    // The next leader may have given `revision` to another transaction.
+    if (term_ != term || sampled_term_ > term)
+      co_return MakeError(kMetaUnavailableError, "etcd has left term={}", term);
   }
   co_return Status();
 }
@@ -109,6 +115,7 @@ Task<> EtcdProgressSampler::SampleProgress() {
     if (status.ok()) exchange_.Advance({cluster_id_, generation, status->revision, status->entry});
     if (status.ok() && generation == generation_) {
       sampled_revision_ = std::max(sampled_revision_, status->revision);
+      sampled_term_ = std::max(sampled_term_, status->entry.term);
       sampled_.NotifyAll();
     }
     // A member may answer before it has applied the change.

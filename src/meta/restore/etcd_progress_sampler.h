@@ -40,8 +40,10 @@ class EtcdProgressSampler final : public KeyValueStore {
   const std::uint64_t writer_id_;
   std::uint64_t term_ = 0;
   std::uint64_t generation_ = 0;
+  Revision start_revision_ = 0;  // Of the guard, at the latest observation.
   Revision required_revision_ = 0;
   Revision sampled_revision_ = 0;
+  std::uint64_t sampled_term_ = 0;
   std::shared_ptr<const Observation> latest_observation_;
   std::optional<Revision> announced_revision_;  // Of the last change that `exchange_` has got.
   bool is_latest_announced_ = false;

@@ -52,6 +52,12 @@ bool AreRenewalsSufficient(const WitnessRecord& witnesses, std::set<std::uint64_
 
 }  // namespace
 
+RollbackGuard::RollbackGuard(EventLoop& loop, KeyValueStore& store, EtcdProgressExchange& exchange)
+    : loop_(loop),
+      store_(store),
+      exchange_(exchange),
+      marker_key_(kWriters.GetKey(loop.GenerateRandom())) {}
+
 Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) {
   if (is_rolled_back()) co_return MakeRollbackError();
   if (!has_polled_) co_return MakeError(kMetaUnavailableError, "etcd has not answered yet");
@@ -60,6 +66,8 @@ Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) 
   transaction.comparisons.push_back({kRollbackKey, record_revision_});
   transaction.comparisons.push_back(
       {kWriters.GetKey(last_change_.writer_id), last_change_.revision, /*is_lower_bound=*/true});
+  if (start_revision_ > last_change_.revision)
+    transaction.comparisons.push_back({marker_key_, start_revision_, /*is_lower_bound=*/true});
   const std::uint64_t term = term_;
   SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(std::move(transaction)));
   NoteResult(result);
@@ -72,8 +80,13 @@ Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) 
 }
 
 Task<Status> RollbackGuard::Poll() {
-  const EtcdChange change = last_change_;
-  Transaction read{.reads = {{kRollbackKey}, {kWriters.GetKey(change.writer_id)}, {kRestoreKey}}};
+  // A renewal that was sent before a change lacks it, but may be repeated in an old etcd.
+  const EtcdChange& reported_change = exchange_.last_change();
+  const EtcdChange change = reported_change.generation == generation_
+                                ? std::max(last_change_, reported_change)
+                                : last_change_;
+  Transaction read{
+      .reads = {{kRollbackKey}, {kWriters.GetKey(change.writer_id)}, {kRestoreKey}, {marker_key_}}};
   const bool reads_leases = !is_confirmed_ || !is_confirmed_by_majority_;
   if (reads_leases) {
     read.reads.insert(read.reads.end(), {kServerLeases.GetRange(),
@@ -87,7 +100,9 @@ Task<Status> RollbackGuard::Poll() {
   SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
   SF_CO_ASSIGN_OR_RETURN(const auto writer, DecodeStored<Marker>(result.ranges[1]));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges[2]));
+  SF_CO_ASSIGN_OR_RETURN(const auto marker, DecodeStored<Marker>(result.ranges[3]));
   NoteResult(result);
+  if (marker.revision < start_revision_) WithdrawConfirmation();
   if (stored.value.generation > generation_) {
     SF_CO_RETURN_IF_ERROR(co_await StartGeneration(stored.value.generation));
     co_return co_await Poll();
@@ -128,14 +143,15 @@ Task<Status> RollbackGuard::Poll() {
     WithdrawConfirmation();
     co_return Status();
   }
-  if (reads_leases) {
+  if (start_revision_ == 0) co_await WriteStartMarker();
+  if (reads_leases && start_revision_ != 0) {
     Revision floor_revision = 0;
-    for (const KeyValue& next_id : result.ranges[7].entries)
+    for (const KeyValue& next_id : result.ranges[8].entries)
       floor_revision = next_id.creation_revision;
-    for (const KeyValue& floor : result.ranges[6].entries) floor_revision = floor.revision;
+    for (const KeyValue& floor : result.ranges[7].entries) floor_revision = floor.revision;
     SF_CO_ASSIGN_OR_RETURN(const auto witnesses, DecodeStored<WitnessRecord>(result.ranges.back()));
-    CountRenewals(witnesses.value, result.ranges[3].entries, result.ranges[4].entries,
-                  result.ranges[5].entries, result.revision, floor_revision);
+    CountRenewals(witnesses.value, result.ranges[4].entries, result.ranges[5].entries,
+                  result.ranges[6].entries, floor_revision);
   }
   co_return Status();
 }
@@ -239,6 +255,16 @@ void RollbackGuard::WithdrawConfirmation() {
   start_revision_ = 0;
 }
 
+// A full etcd refuses it, like the renewals, and the service must still start.
+Task<> RollbackGuard::WriteStartMarker() {
+  const std::uint64_t term = term_;
+  const Transaction write{.puts = {{marker_key_, EncodeValue(Marker())}}};
+  const Result<TransactionResult> result = co_await store_.Execute(write);
+  if (!result.ok()) co_return;
+  NoteResult(*result);
+  if (result->term == term) start_revision_ = result->revision;
+}
+
 Status RollbackGuard::MakeRollbackError() const {
   return MakeError(kMetaUnavailableError,
                    "etcd was rolled back: {}. Bring back its current disks, or after a deliberate "
@@ -274,9 +300,7 @@ Task<Status> RollbackGuard::StartGeneration(std::uint64_t generation) {
 void RollbackGuard::CountRenewals(const WitnessRecord& witnesses,
                                   const std::vector<KeyValue>& leases,
                                   const std::vector<KeyValue>& servers,
-                                  const std::vector<KeyValue>& shards, Revision revision,
-                                  Revision floor_revision) {
-  if (start_revision_ == 0) start_revision_ = revision;
+                                  const std::vector<KeyValue>& shards, Revision floor_revision) {
   std::set<std::uint64_t> renewed_ids;
   for (const KeyValue& lease : leases) {
     if (lease.revision > start_revision_) renewed_ids.insert(kServerLeases.ParseId(lease.key));

@@ -25,8 +25,7 @@ class RollbackGuard final : public KeyValueStore {
   static constexpr Duration kPollInterval = 250ms;
 
   // `store` must not merge transactions.
-  RollbackGuard(EventLoop& loop, KeyValueStore& store, EtcdProgressExchange& exchange)
-      : loop_(loop), store_(store), exchange_(exchange) {}
+  RollbackGuard(EventLoop& loop, KeyValueStore& store, EtcdProgressExchange& exchange);
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
   // Exchanges findings with the other services. Transactions fail until its first success.
@@ -44,6 +43,8 @@ class RollbackGuard final : public KeyValueStore {
   // Later transactions need an etcd that has `change`. Returns false, without an effect, while etcd
   // is not confirmed, because the change may then belong to a history that will be discarded.
   bool NoteChange(const EtcdChange& change);
+  // Changes whenever etcd may have another history. 0 until the next Poll.
+  Revision start_revision() const { return start_revision_; }
   std::uint64_t generation() const { return generation_; }
   bool is_restore_pending() const { return is_restore_pending_; }
   // RestoreManager does the rest.
@@ -54,6 +55,8 @@ class RollbackGuard final : public KeyValueStore {
  private:
   void NoteResult(const TransactionResult& result);
   void WithdrawConfirmation();
+  // Sets `start_revision_`, unless the write fails.
+  Task<> WriteStartMarker();
   Status MakeRollbackError() const;
   void NoteRollback(std::string description, std::vector<Comparison> evidence);
   // Returns false, without an effect, if `evidence` does not hold in the etcd that serves now.
@@ -62,11 +65,14 @@ class RollbackGuard final : public KeyValueStore {
   // `floor_revision` is that of the last rise of the floor of the file ids, or of the first id.
   void CountRenewals(const WitnessRecord& witnesses, const std::vector<KeyValue>& leases,
                      const std::vector<KeyValue>& servers, const std::vector<KeyValue>& shards,
-                     Revision revision, Revision floor_revision);
+                     Revision floor_revision);
 
   EventLoop& loop_;
   KeyValueStore& store_;
   EtcdProgressExchange& exchange_;
+  // Old members can elect a leader in the term that the current ones have reached. This key, which
+  // only this process writes, then tells the two histories apart.
+  const std::string marker_key_;
   std::uint64_t generation_ = 0;
   std::uint64_t term_ = 0;
   bool has_polled_ = false;
@@ -77,7 +83,7 @@ class RollbackGuard final : public KeyValueStore {
   std::string rollback_description_;
   // The reads that have shown a rollback. The current disks may return before it is published.
   std::vector<Comparison> evidence_;
-  // The first revision that Poll saw since the confirmation was withdrawn, or 0.
+  // Of the write of `marker_key_` since the confirmation was withdrawn, or 0.
   Revision start_revision_ = 0;
   bool is_confirmed_ = false;
   bool is_confirmed_by_majority_ = false;

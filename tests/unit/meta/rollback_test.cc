@@ -353,6 +353,23 @@ TEST_F(RollbackTest, AWriteToTheOldEtcdDoesNotHideALostChange) {
   }
 }
 
+// Both histories have held one election, and service 0 has not seen the lost change.
+TEST_F(RollbackTest, AnOldEtcdInTheSameTermIsNotServed) {
+  const auto reader = StartClient("reader", 0);
+  const auto writer = StartClient("writer", 1);
+  backup_ = database_;
+  backup_.ElectLeader();
+  database_.ElectLeader();
+  simulator_.RunFor(3 * kHeartbeatInterval);
+  heartbeats_.clear();
+  const CreateRequest request{.path = {.path = "/new"}, .type = FileType::kDirectory};
+  ASSERT_TRUE(RunTask(writer->meta.Call(request, GetDeadline())).ok());
+  ASSERT_TRUE(StartService(1, {}).ok());
+  database_ = backup_;
+  const auto reply = RunTask(reader->meta.Call(LookupRequest{{.path = "/new"}}, GetDeadline()));
+  EXPECT_EQ(reply.status().code(), ETIMEDOUT);
+}
+
 TEST_F(RollbackTest, StaleReadsGiveNoWrongAnswer) {
   const FileId file = Create("/new")->id;
   faults_.stale_database = backup_;
