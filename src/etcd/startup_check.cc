@@ -53,6 +53,7 @@ struct PeerSurvey {
 struct StartupPlan {
   std::optional<LogSource> log_source;  // If it may vote only once it has this log.
   std::set<std::size_t> missing_indexes;
+  std::optional<RaftLeader> leader;  // If it joins a serving majority.
 };
 
 bool IsFinal(const Status& status) { return status.ok() || status.code() == EMEDIUMTYPE; }
@@ -226,8 +227,9 @@ class StartupCheck {
     const bool is_election_overdue = loop_->Now() - running_count_change_time_ >= kElectionTime;
     const bool is_current = CheckReachesCommittedProgress(data_.log_end).ok();
     if (running_count_ >= majority_count_) {
-      const Status status = JoinServingMajority(survey);
-      if (status.ok()) return StartupPlan();
+      const Result<RaftLeader> leader = JoinServingMajority(survey);
+      if (leader.ok()) return StartupPlan{.leader = *leader};
+      const Status status = leader.status();
       // The others may be unable to reach each other, or to flush.
       if (IsFinal(status) || (!is_current && !is_election_overdue)) return status;
     } else if (running_count_ + survey.Count(PeerState::kCatchingUp) >= majority_count_) {
@@ -332,11 +334,13 @@ class StartupCheck {
                      log_end.term, log_end.index, committed.term, committed.index);
   }
 
-  Status JoinServingMajority(const PeerSurvey& survey) {
+  Result<RaftLeader> JoinServingMajority(const PeerSurvey& survey) {
     const Result<RollbackRecord> record = ReadRecordFromPeer(survey);
     if (!record.ok()) return record.status().WithContext("the other members");
     SF_RETURN_IF_ERROR(CheckNotDiverged(*record));
-    return ReplaceLeader(survey).WithContext("a change of leader");
+    Result<RaftLeader> leader = ReplaceLeader(survey);
+    if (!leader.ok()) return leader.status().WithContext("a change of leader");
+    return leader;
   }
 
   Status CheckNotDiverged(const RollbackRecord& record) const {
@@ -365,23 +369,27 @@ class StartupCheck {
   }
 
   // A leader remembers what this member has acknowledged and never sends it again, which makes the
-  // member abort. A new leader starts from the member's actual log.
-  Status ReplaceLeader(const PeerSurvey& survey) {
+  // member abort. A new leader starts from the member's actual log, but the old one's heartbeats
+  // may still be queued, so the member must start in the new term.
+  Result<RaftLeader> ReplaceLeader(const PeerSurvey& survey) {
     std::optional<std::size_t> leader_index;
-    std::uint64_t follower_id = 0;
+    RaftLeader next_leader;
     for (const Peer& peer : survey.peers) {
       if (peer.state != PeerState::kRunning) continue;
       SF_ASSIGN_OR_RETURN(const EtcdMemberStatus status,
                           loop_->RunTask(client_->GetStatus(peer.index, kCallTimeout)));
       if (status.IsLeader()) {
-        if (FindLogEnd(peer)) return {};
+        if (FindLogEnd(peer)) return RaftLeader{status.member_id, status.entry.term};
         leader_index = peer.index;
+        next_leader.term = status.entry.term + 1;
       } else {
-        follower_id = status.member_id;
+        next_leader.member_id = status.member_id;
       }
     }
     if (!leader_index) return MakeError(EAGAIN, "no member is the leader");
-    return loop_->RunTask(client_->MoveLeader(*leader_index, follower_id, kCallTimeout));
+    SF_RETURN_IF_ERROR(
+        loop_->RunTask(client_->MoveLeader(*leader_index, next_leader.member_id, kCallTimeout)));
+    return next_leader;
   }
 
   const EtcdMember& member_;
@@ -408,6 +416,8 @@ Result<EtcdMember> PrepareMember(EtcdMember member) {
     }
     SF_ASSIGN_OR_RETURN(const StartupPlan plan, StartupCheck(member, data).Run());
     if (plan.log_source) SF_RETURN_IF_ERROR(CatchUpLog(member, *plan.log_source));
+    if (plan.leader)
+      SF_RETURN_IF_ERROR(RaiseLogTerm(member.data_directory + kLogPath, *plan.leader));
     member.missing_indexes = plan.missing_indexes;
   }
   if (member.forces_new_cluster && data.state != MemberDataState::kEmpty)

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <optional>
 
 #include "base/crc32c.h"
@@ -90,6 +91,31 @@ std::string EncodeFrame(const etcd::LogRecord& record) {
   return bytes.insert(0, reinterpret_cast<const char*>(&header), sizeof(header));
 }
 
+// Appends the result of `update` on the last state, which every log file has, if it differs.
+Status UpdateLogState(const std::string& log_directory,
+                      const std::function<void(etcd::LogState&)>& update) {
+  SF_ASSIGN_OR_RETURN(const std::vector<std::string> paths, ListLogFiles(log_directory));
+  const std::string& path = paths.back();
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+  if (!file.is_valid()) return MakeSystemError("open " + path);
+  // A running member holds this lock.
+  const struct flock lock = {.l_type = F_WRLCK};
+  if (::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return MakeSystemError("lock " + path);
+  SF_ASSIGN_OR_RETURN(const LogFileEnd end, ReadLogFile(path));
+  etcd::LogState state = end.state;
+  update(state);
+  etcd::LogRecord record;
+  record.set_type(etcd::LogRecord::STATE);
+  record.set_data(state.SerializeAsString());
+  record.set_crc(ComputeCrc32c(AsBytes(record.data()), end.crc));
+  if (end.is_torn || record.data() == end.state.SerializeAsString()) return {};
+  if (::lseek(file.get(), end.size, SEEK_SET) < 0 ||
+      !WriteFully(file.get(), AsBytes(EncodeFrame(record)))) {
+    return MakeSystemError("write " + path);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> ListLogFiles(const std::string& log_directory) {
@@ -114,28 +140,26 @@ Result<RaftEntryId> ReadLogEnd(const std::string& log_directory) {
   return log_end;
 }
 
-Status CommitLogEnd(const std::string& log_directory) {
+Result<std::uint64_t> ReadLogTerm(const std::string& log_directory) {
   SF_ASSIGN_OR_RETURN(const std::vector<std::string> paths, ListLogFiles(log_directory));
-  const std::string& path = paths.back();
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
-  if (!file.is_valid()) return MakeSystemError("open " + path);
-  // A running member holds this lock.
-  const struct flock lock = {.l_type = F_WRLCK};
-  if (::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return MakeSystemError("lock " + path);
+  SF_ASSIGN_OR_RETURN(const LogFileEnd end, ReadLogFile(paths.back()));
+  return end.state.term();
+}
+
+Status RaiseLogTerm(const std::string& log_directory, const RaftLeader& leader) {
+  return UpdateLogState(log_directory, [&](etcd::LogState& state) {
+    if (state.term() >= leader.term) return;
+    state.set_term(leader.term);
+    state.set_vote(leader.member_id);
+  });
+}
+
+Status CommitLogEnd(const std::string& log_directory) {
   SF_ASSIGN_OR_RETURN(const RaftEntryId log_end, ReadLogEnd(log_directory));
-  SF_ASSIGN_OR_RETURN(LogFileEnd end, ReadLogFile(path));
-  if (end.is_torn || end.state.committed_index() >= log_end.index) return {};
-  end.state.set_term(std::max(end.state.term(), log_end.term));
-  end.state.set_committed_index(log_end.index);
-  etcd::LogRecord record;
-  record.set_type(etcd::LogRecord::STATE);
-  record.set_data(end.state.SerializeAsString());
-  record.set_crc(ComputeCrc32c(AsBytes(record.data()), end.crc));
-  if (::lseek(file.get(), end.size, SEEK_SET) < 0 ||
-      !WriteFully(file.get(), AsBytes(EncodeFrame(record)))) {
-    return MakeSystemError("write " + path);
-  }
-  return {};
+  return UpdateLogState(log_directory, [&](etcd::LogState& state) {
+    state.set_term(std::max(state.term(), log_end.term));
+    state.set_committed_index(std::max(state.committed_index(), log_end.index));
+  });
 }
 
 }  // namespace stripeflow

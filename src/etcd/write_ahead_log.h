@@ -19,9 +19,22 @@ Result<std::vector<std::string>> ListLogFiles(const std::string& log_directory);
 // torn record at the end of the log.
 Result<RaftEntryId> ReadLogEnd(const std::string& log_directory);
 
-// Logs that all entries of a stopped member are committed. etcd logs that only with the next entry,
-// and --force-new-cluster discards the others, although they may have been acknowledged. A log that
-// ends in a torn record is left to etcd's repair.
+// A stopped member ignores the messages of earlier terms after its start.
+Result<std::uint64_t> ReadLogTerm(const std::string& log_directory);
+
+struct RaftLeader {
+  std::uint64_t member_id = 0;
+  std::uint64_t term = 0;  // It was elected in this term or a later one.
+};
+
+// The next two change the log of a stopped member, but leave one that ends in a torn record to
+// etcd's repair.
+
+// Logs a vote for `leader`, unless the log has reached its term.
+Status RaiseLogTerm(const std::string& log_directory, const RaftLeader& leader);
+
+// Logs that all entries are committed. etcd logs that only with the next entry, and
+// --force-new-cluster discards the others, although they may have been acknowledged.
 Status CommitLogEnd(const std::string& log_directory);
 
 }  // namespace stripeflow

@@ -2,6 +2,7 @@
 #include <sched.h>
 #include <sys/mount.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 
@@ -13,6 +14,7 @@
 #include "etcd/etcd_member.h"
 #include "etcd/member_directory.h"
 #include "etcd/rollback_record.h"
+#include "etcd/startup_check.h"
 #include "etcd/startup_listener.h"
 #include "etcd/write_ahead_log.h"
 #include "protocol/migration_messages.h"
@@ -89,15 +91,17 @@ class EtcdMemberTest : public EtcdFixture {
     for (const ProcessName name : names) cluster_.Kill(name);
     for (const ProcessName name : names) cluster_.Start(name);
   }
+  EtcdMember DescribeMember(std::uint32_t index) const {
+    return {.index = index,
+            .client_addresses = addresses_.etcd,
+            .peer_addresses = addresses_.etcd_peers,
+            .bind_host = addresses_.bind_host,
+            .data_directory = cluster_.GetDataDirectory(Etcd(index)),
+            .certificate_directory = GetCertificateDirectory()};
+  }
   // Runs etcd as `stripeflow etcd` does after its check.
   std::unique_ptr<Subprocess> StartWithoutCheck(std::uint32_t index) const {
-    const EtcdMember member{.index = index,
-                            .client_addresses = addresses_.etcd,
-                            .peer_addresses = addresses_.etcd_peers,
-                            .bind_host = addresses_.bind_host,
-                            .data_directory = cluster_.GetDataDirectory(Etcd(index)),
-                            .certificate_directory = GetCertificateDirectory()};
-    return std::make_unique<Subprocess>(member.GetArguments());
+    return std::make_unique<Subprocess>(DescribeMember(index).GetArguments());
   }
   // As after a rollback of the disks under running virtual machines. Only member 0 has /new.
   std::array<std::unique_ptr<Subprocess>, 2> RollBackMembers1And2() {
@@ -205,6 +209,23 @@ TEST_F(EtcdMemberTest, AnOldCopyCatchesUpUnderTheLeaderThatItAcknowledged) {
   PutCopyBack(Etcd(follower));
   cluster_.Start(Etcd(follower));
   EXPECT_TRUE(WaitUntil([&] { return IsServing(follower); }));
+}
+
+// A queued heartbeat of the old leader commits entries that the copy lacks, so etcd would abort.
+TEST_F(EtcdMemberTest, AnOldCopyStartsPastTheTermOfTheLeaderThatItAcknowledged) {
+  const ScopeExit restore_handler(
+      [handler = std::signal(SIGPIPE, SIG_IGN)] { std::signal(SIGPIPE, handler); });
+  MakeLeader(0);
+  CopyDirectory(Etcd(1));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  cluster_.Kill(Etcd(1));
+  PutCopyBack(Etcd(1));
+  const std::string log_directory = cluster_.GetDataDirectory(Etcd(1)) + kLogPath;
+  const std::uint64_t old_term = GetValue(ReadLogEnd(log_directory)).term;
+  ASSERT_TRUE(IsOk(WaitUntilMemberMayVote(DescribeMember(1))));
+  EXPECT_GT(GetValue(ReadLogTerm(log_directory)), old_term);
+  const auto member = StartWithoutCheck(1);
+  EXPECT_TRUE(WaitUntil([&] { return IsServing(1); }));
 }
 
 TEST_F(EtcdMemberTest, TwoMembersWithTheirOwnDisksServeWithoutTheThird) {
