@@ -54,7 +54,8 @@ class NarrowFileRollback {
     const simulator::DriveContents snapshot = home_.drive().contents();
     const LogPosition snapshot_position = home_.store()->GetPosition();
     scenario_.metas()[0]->Kill();
-    scenario_.Write(file_, kUnit);
+    write_ = scenario_.Start(scenario_.client().Write(file_, {kUnit}, kLongTimeout));
+    scenario_.RunFor(1s);
     home_.ReplaceDrive(snapshot);
     for (const auto& peer : scenario_.servers()) {
       if (!peer->is_running() || peer->store()->GetPeerPosition(home_.id()) <= snapshot_position)
@@ -70,10 +71,12 @@ class NarrowFileRollback {
   TrackedFile& file_ = scenario_.CreateFile("/narrow", /*stripe_count=*/1);
   ServerNode& home_ = scenario_.GetHome(file_, 0);
   std::vector<ServerNode*> witnesses_;
+  std::shared_ptr<std::optional<Status>> write_;
 };
 
 TEST(NarrowFileRollbackTest, WithoutParityAStartWaitsForWitnessesOutsideItsFiles) {
   NarrowFileRollback rollback(Redundancy::kNone);
+  ASSERT_TRUE(*rollback.write_ && (*rollback.write_)->ok());
   ASSERT_EQ(rollback.witnesses_.size(), 2);
   rollback.scenario_.RunFor(1min);
   EXPECT_EQ(rollback.home_.GetStatus().state, ServerState::kStarting);
@@ -82,18 +85,17 @@ TEST(NarrowFileRollbackTest, WithoutParityAStartWaitsForWitnessesOutsideItsFiles
   EXPECT_EQ(rollback.home_.exit_status().value_or(Status()).code(), EMEDIUMTYPE);
 }
 
-void ReadNarrowFileAfterRollback() {
+// A start does without those peers, so their copies must not acknowledge the write.
+TEST(NarrowFileRollbackTest, WithParityNoWriteReliesOnWitnessesOutsideItsFile) {
   NarrowFileRollback rollback(Redundancy::kParity);
   Scenario& scenario = rollback.scenario_;
-  const auto read = scenario.Start(scenario.client().Read(rollback.file_, {kUnit}, kLongTimeout));
+  const auto read =
+      scenario.Start(scenario.client(1).Read(rollback.file_, {kUnit}, kLongTimeout), 1);
   scenario.RunFor(5 * scenario.config.lease_duration);
   for (const auto& server : scenario.servers()) server->Start();
   SF_EXPECT_OK(scenario.Wait(read));
-}
-
-// See journal/bugs/start-waits-for-unrelated-lost-disk.md.
-TEST(KnownRollbackIssueTest, WithParityAReadWaitsForWitnessesOutsideItsFile) {
-  EXPECT_NONFATAL_FAILURE(ReadNarrowFileAfterRollback(), "offset=0 holds zero");
+  SF_EXPECT_OK(scenario.Wait(rollback.write_));
+  EXPECT_EQ(scenario.Read(rollback.file_, kUnit, 1).size(), kUnit.size);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "server/control/size_batch_service.h"
 #include "server/membership/membership.h"
 #include "server/membership/peer_position_table.h"
+#include "server/membership/position_publisher.h"
 #include "store/log/commit_record.h"
 
 namespace stripeflow {
@@ -136,7 +137,10 @@ Task<Result<CommitReply>> ControlService::CommitWrite(CommitRequest request,
     SF_CO_ASSIGN_OR_RETURN(reply.ack, co_await CommitMarks(request, session_id));
   }
   if (positions) SF_CO_RETURN_IF_ERROR(co_await positions->Wait());
-  if (request.awaits_publication) SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilPublished());
+  if (request.awaits_publication) {
+    const TimePoint deadline = context_.loop.Now() + kPublicationTimeout;
+    SF_CO_RETURN_IF_ERROR(co_await context_.publisher.WaitUntilWriteIsPublished(deadline));
+  }
   co_return reply;
 }
 

@@ -33,16 +33,24 @@ PositionPublisher::PositionPublisher(MetaClient& meta, Network& network, const S
 }
 
 Task<Status> PositionPublisher::WaitUntilPublished(TimePoint deadline) {
+  return Publish(/*needs_etcd=*/false, deadline);
+}
+
+Task<Status> PositionPublisher::WaitUntilWriteIsPublished(TimePoint deadline) {
+  return Publish(/*needs_etcd=*/!needs_peer_, deadline);
+}
+
+Task<Status> PositionPublisher::Publish(bool needs_etcd, TimePoint deadline) {
   const LogPosition position = store_.GetPosition();
-  if (position > requested_position_ && position > GetPublishedPosition()) {
+  if (position > requested_position_ && position > GetPublishedPosition(needs_etcd)) {
     requested_position_ = position;
     if (needs_peer_ || is_etcd_overdue_) replicator_.RequestPosition(position);
     changed_.NotifyAll();
   }
-  while (GetPublishedPosition() < position) {
+  while (GetPublishedPosition(needs_etcd) < position) {
     if (loop_.Now() >= deadline) {
-      co_return MakeError(kRetryError, "neither etcd nor its peers have position={:x} of server={}",
-                          position, server_id_);
+      co_return MakeError(kRetryError, "position={:x} of server={} is not published in etcd{}",
+                          position, server_id_, needs_etcd ? "" : " or on its peers");
     }
     co_await changed_.WaitUntil(deadline);
   }
@@ -81,8 +89,9 @@ LogPosition PositionPublisher::GetEtcdProgress() const {
   return std::max(etcd_position_, membership_.heartbeat_position());
 }
 
-LogPosition PositionPublisher::GetPublishedPosition() const {
+LogPosition PositionPublisher::GetPublishedPosition(bool needs_etcd) const {
   LogPosition position = GetEtcdProgress();
+  if (needs_etcd) return position;
   if (needs_peer_) position = std::min(position, replicator_.single_copy_position());
   return std::max(position, replicator_.replicated_position());
 }

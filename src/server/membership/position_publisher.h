@@ -18,12 +18,16 @@ class PositionPublisher {
 
   // Waits until the store's position at the start is published, or returns kRetryError.
   Task<Status> WaitUntilPublished(TimePoint deadline);
+  // The same for the acknowledgement of a write. With parity it needs etcd, because a start can do
+  // without the peers that share no file with this server.
+  Task<Status> WaitUntilWriteIsPublished(TimePoint deadline);
   void NoteViewChange() { replicator_.NoteViewChange(); }
 
  private:
+  Task<Status> Publish(bool needs_etcd, TimePoint deadline);
   Task<> PublishInEtcd();
   LogPosition GetEtcdProgress() const;
-  LogPosition GetPublishedPosition() const;
+  LogPosition GetPublishedPosition(bool needs_etcd) const;
 
   MetaClient& meta_;
   EventLoop& loop_;
