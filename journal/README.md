@@ -116,6 +116,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Keeping etcd below its quota](etcd-space.md)
 - [Old etcd disks and stale reads](etcd-rollback.md)
 - [A stored set of witnesses](etcd-witnesses.md)
+- [Which rollbacks no start can notice](rollback-limits.md)
 - [Isolating the control plane](control-plane.md)
 - [Commands that act on ids, and permissions in the transaction](acting-on-ids.md)
 - [Extended attributes and ACLs](extended-attributes.md)

@@ -20,7 +20,14 @@ If those were missing and shared no file, the start did without them, and served
 Without parity, nothing else restores such a write, and no empty disk waits for the start. The start therefore compares files only with parity.
 That costs availability: without parity, a crashed server again waits while any two domains that stopped with it are absent, until one returns or both are drained.
 
-**Limit.** With parity, the catch-up restores the write unless its holder is absent too. That case is open. Its start sees the same as after two losses that parity covers in each file, which must need no operator.
-To close it, such writes would have to wait during the outage.
+**With parity,** the catch-up restored the write unless its holder was absent too. That start sees the same as after two losses that parity covers in each file, which must need no operator.
+So the write changed instead: only etcd's copy of a position acknowledges it. Beside a domain that is only slow, it would then have waited out the outage, against I25, so after 1 s it sends its commit record to that domain.
 
-**Tests.** `NarrowFileStartTest` and `NarrowFileRollbackTest`. `KnownRollbackIssueTest.WithParityAReadWaitsForWitnessesOutsideItsFile` shows the limit.
+| Other option | Why not |
+|---|---|
+| After such a start, the catch-up waits for absent peers | Their rebuilds wait for the catch-up, so two unrelated losses and a crash would need a drain. |
+| The server chooses peers within the file | It has no layout during the outage, and a file with two live domains has no second peer. |
+
+**Cost.** During a metadata outage, which stops all calls after a lease anyway, writes to a file with two live domains wait. With a slow third one, each takes 1 s more.
+
+**Tests.** `NarrowFileStartTest`, `NarrowFileRollbackTest` and `SlowDomainTest`.

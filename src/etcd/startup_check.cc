@@ -229,7 +229,7 @@ class StartupCheck {
     if (running_count_ >= majority_count_) {
       const Result<RaftLeader> leader = JoinServingMajority(survey);
       if (leader.ok()) return StartupPlan{.leader = *leader};
-      const Status status = leader.status();
+      const Status& status = leader.status();
       // The others may be unable to reach each other, or to flush.
       if (IsFinal(status) || (!is_current && !is_election_overdue)) return status;
     } else if (running_count_ + survey.Count(PeerState::kCatchingUp) >= majority_count_) {

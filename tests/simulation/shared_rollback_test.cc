@@ -98,5 +98,16 @@ TEST(NarrowFileRollbackTest, WithParityNoWriteReliesOnWitnessesOutsideItsFile) {
   EXPECT_EQ(scenario.Read(rollback.file_, kUnit, 1).size(), kUnit.size);
 }
 
+TEST(SlowDomainTest, AWriteDuringAMetadataOutageUsesTheSlowThirdDomain) {
+  Scenario scenario({.server_count = 3, .meta_count = 1, .has_failover = false});
+  TrackedFile& file = scenario.CreateFile();
+  ServerNode& slow_server = scenario.GetHome(file, 2 * kStripeSize);
+  slow_server.SetSchedulingDelay(100ms);
+  for (int round = 0; round < 20; ++round) scenario.Write(file, {0, 3 * kStripeSize});
+  scenario.metas()[0]->Kill();
+  SF_EXPECT_OK(
+      scenario.Run(scenario.client().Write(file, {kUnit}, scenario.config.lease_duration)));
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation

@@ -34,7 +34,8 @@ Task<Result<PositionList>> CommitWriter::WriteRecord(std::vector<SizeMark> marks
   request_ = {.file = call_.file(), .marks = std::move(marks), .positions = std::move(positions)};
   rejected_positions_.clear();
   while (rejected_positions_.empty()) {
-    request_.awaits_publication = !ChooseTargets();
+    request_.awaits_publication =
+        !ChooseTargets(uses_slow_servers_ ? ListLiveServers() : selector_.ListPreferred({}));
     if (request_.awaits_publication) SF_CO_RETURN_IF_ERROR(co_await ChooseMarkTargets());
     std::vector<ServerId> receivers = targets_;
     std::vector<Status> outcomes = co_await FetchDependencies();
@@ -43,21 +44,52 @@ Task<Result<PositionList>> CommitWriter::WriteRecord(std::vector<SizeMark> marks
         if (request_.awaits_publication && std::ranges::count(receivers, named.server) == 0)
           receivers.push_back(named.server);
       }
-      outcomes = co_await SendRequests(receivers);
+      if (request_.awaits_publication && CanAvoidPublication()) {
+        RunningTask<std::vector<Status>> requests(call_.loop(), SendRequests(receivers));
+        const bool is_done = co_await requests.WaitUntil(call_.loop().Now() + fallback_timeout_);
+        if (!is_done) {
+          uses_slow_servers_ = true;
+          fallback_timeout_ *= 2;
+          continue;
+        }
+        outcomes = requests.TakeResult();
+      } else {
+        outcomes = co_await SendRequests(receivers);
+      }
     }
+    uses_slow_servers_ = false;
     if (std::ranges::all_of(outcomes, &Status::ok)) break;
     SF_CO_RETURN_IF_ERROR(co_await HandleFailures(std::move(receivers), std::move(outcomes)));
   }
   co_return rejected_positions_;
 }
 
+std::vector<ServerId> CommitWriter::ListLiveServers() const {
+  std::vector<ServerId> servers = call_.layout().servers;
+  std::erase_if(servers, [this](ServerId server) {
+    const ServerInfo* info = call_.engine().meta.cached_view()->FindServer(server);
+    return info == nullptr || !info->HasLiveDisk();
+  });
+  return servers;
+}
+
+bool CommitWriter::CanAvoidPublication() const {
+  const ClusterSettings& settings = call_.engine().meta.cached_view()->settings;
+  return settings.redundancy == Redundancy::kParity &&
+         call_.GetPlacement().CountDomains(ListLiveServers()) >= settings.GetCommitDomainCount();
+}
+
+FailoverWatch CommitWriter::MakeWatch(ServerId server) const {
+  if (!uses_slow_servers_) return selector_.MakeWatch(server);
+  return {call_, server, call_.servers().write_loads(), fallback_timeout_};
+}
+
 // A random first server spreads the records of a shared file, whatever the alignment of its writes.
 // The others follow it in the layout, which interleaves the domains.
-bool CommitWriter::ChooseTargets() {
+bool CommitWriter::ChooseTargets(std::vector<ServerId> candidates) {
   const ClusterView& view = *call_.engine().meta.cached_view();
   const ClusterDomains domains(view);
   request_.domain_revision = call_.GetPlacement().revision();
-  std::vector<ServerId> candidates = selector_.ListPreferred({});
   std::size_t missing_count = view.settings.GetCommitDomainCount();
   std::vector<DomainId> occupied_domains;
   const auto is_occupied = [&](ServerId server) {
@@ -130,7 +162,7 @@ Task<std::vector<Status>> CommitWriter::FetchDependencies() {
 
 Task<Status> CommitWriter::FetchDependency(Dependency& dependency) {
   if (dependency.incarnation != 0) co_return Status();
-  FailoverWatch watch = selector_.MakeWatch(dependency.server);
+  FailoverWatch watch = MakeWatch(dependency.server);
   SF_CO_ASSIGN_OR_RETURN(
       dependency.incarnation,
       co_await watch.Run(FetchIncarnation(call_, dependency.server, RetryPolicy::kOnlyBusy)));
@@ -154,7 +186,7 @@ Task<std::vector<Status>> CommitWriter::SendRequests(const std::vector<ServerId>
 Task<Status> CommitWriter::SendRequest(ServerId server, CommitRequest request) {
   const TimePoint start_time = call_.loop().Now();
   const bool has_marks = !request.marks.empty();
-  FailoverWatch watch = selector_.MakeWatch(server);
+  FailoverWatch watch = MakeWatch(server);
   auto task =
       CallServer(call_, server, "commit record", std::move(request), RetryPolicy::kOnlyBusy);
   SF_CO_ASSIGN_OR_RETURN(const CommitReply reply, co_await watch.Run(std::move(task)));

@@ -17,7 +17,8 @@ inline bool HaveSameIncarnation(const ServerPosition& first, const ServerPositio
 // Makes a commit record durable in ClusterSettings::GetCommitDomainCount failure domains, on
 // responsive servers of the file that are not slow. With fewer such domains, the marks go to one
 // more than the rows of parity, and those servers and all that the record names publish their
-// positions themselves.
+// positions themselves. With parity that needs etcd, so if it is late, the slow servers get the
+// record after all (I25).
 class CommitWriter {
  public:
   explicit CommitWriter(Call& call) : call_(call), selector_(call) {}
@@ -29,8 +30,11 @@ class CommitWriter {
   const std::vector<ServerId>& servers() const { return targets_; }
 
  private:
-  // Returns whether enough domains are available.
-  bool ChooseTargets();
+  // Returns whether `candidates` have enough domains.
+  bool ChooseTargets(std::vector<ServerId> candidates);
+  std::vector<ServerId> ListLiveServers() const;
+  bool CanAvoidPublication() const;
+  FailoverWatch MakeWatch(ServerId server) const;
   Task<Status> ChooseMarkTargets();
   // Returns the outcome for each of `targets_`, or an empty list if all dependencies are known.
   Task<std::vector<Status>> FetchDependencies();
@@ -46,6 +50,9 @@ class CommitWriter {
   std::vector<ServerId> targets_;
   PositionList rejected_positions_;
   int fence_count_ = 0;
+  bool uses_slow_servers_ = false;
+  // For a publication or the slow servers. It doubles, since those may be silent and etcd slow.
+  Duration fallback_timeout_ = 1s;
 };
 
 // Makes `marks` durable, for a call that has no other record left to commit.
