@@ -12,6 +12,10 @@
 namespace stripeflow::preload {
 namespace {
 
+// A page of a buffer counts for the memory limit of the process that first fills it: the job for a
+// write, and the mount for a read.
+constexpr std::size_t kMaxWritePieceSize = std::size_t{16} << 20;
+
 // The kernel serves a smaller read with one request, one copy and no lock.
 constexpr std::size_t kMinReadSize = std::size_t{512} << 10;
 
@@ -38,9 +42,10 @@ class BlockingTransfer {
  private:
   bool TransferNextPiece(SignalGuard& signal_guard) {
     const std::size_t remaining_size = call_.size - transferred_size_;
-    const BufferLock buffer = AcquireBuffer(call_.descriptor, file_.mount_key, remaining_size);
+    std::size_t size = std::min(remaining_size, call_.is_write ? kMaxWritePieceSize : SIZE_MAX);
+    const BufferLock buffer = AcquireBuffer(call_.descriptor, file_.mount_key, size);
     if (!buffer) return false;
-    const std::size_t size = std::min(remaining_size, buffer->capacity);
+    size = std::min(size, buffer->capacity);
     if (size < remaining_size && signal_guard.MayDivertInterruptingSignal()) return false;
     if (call_.is_write && !memory_.CopyNext({buffer->data(), size})) return false;
     TransferMessage& message = buffer->message;

@@ -1,11 +1,15 @@
 // libaio and io_uring on a mount with --async-io, whose requests outlive their system calls.
 #include <gmock/gmock.h>
+#include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include <future>
 #include <thread>
 
+#include "base/scope_exit.h"
+#include "base/text_file.h"
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -51,6 +55,17 @@ class AsyncIoTest : public MountFixture, public ::testing::WithParamInterface<Io
     EXPECT_FALSE(WaitUntil([&] { return ReadWholeFile(GetSecondPath("file")) != "initial"; }, 1s));
   }
 };
+
+TEST_P(AsyncIoTest, TheKernelAdmitsOnlyTheRequestsThatFitInMemory) {
+  const TemporaryDirectory control;
+  ASSERT_EQ(GetErrno(::mount("none", control.path().c_str(), "fusectl", 0, nullptr)), 0);
+  const ScopeExit unmount([&] { ::umount2(control.path().c_str(), MNT_DETACH); });
+  const std::string path =
+      control.GetPath(fmt::format("{}/max_background", minor(GetAttributes(GetPath(".")).st_dev)));
+  // The largest request has at least 1 MiB.
+  EXPECT_LE(std::stoull(GetValue(ReadTextFile(path))) * kMiB,
+            static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize() / 4);
+}
 
 TEST_P(AsyncIoTest, APausedServerDelaysOnlyItsOwnCalls) {
   const FileDescriptor file = OpenFile(GetPath("file"), kFlags);

@@ -50,6 +50,14 @@ std::size_t ReadPageLimit() {
   return text.ok() ? std::strtoul(text->c_str(), nullptr, 10) : kDefaultPageLimit;
 }
 
+// The mount holds a buffer for each request in progress, and a caller can pass the same memory to
+// any number of calls. Past this count, submissions wait in the kernel.
+std::uint16_t ChooseMaxAsyncRequestCount(std::size_t max_request_size) {
+  const auto memory_size = static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize();
+  return std::clamp<std::size_t>(memory_size / 4 / max_request_size,
+                                 std::size_t{2} * kCongestionRequestCount, UINT16_MAX);
+}
+
 }  // namespace
 
 std::size_t GetMaxTransferSize() {
@@ -84,7 +92,8 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session, RequestedFeatu
            .minor = kMinorVersion,
            .max_readahead = request.body.max_readahead,
            .flags = request.body.flags & requested_flags,
-           .max_background = UINT16_MAX,
+           .max_background = features.has_async_io ? ChooseMaxAsyncRequestCount(max_size)
+                                                   : std::uint16_t{UINT16_MAX},
            .congestion_threshold = kCongestionRequestCount,
            .max_write = static_cast<std::uint32_t>(max_size),
            .time_gran = 1,

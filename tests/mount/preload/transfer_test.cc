@@ -409,5 +409,18 @@ TEST_F(StalledServerTest, ASignalHandlerInterruptsAioSuspendAsInTheCLibrary) {
   EXPECT_EQ(::aio_return(&block), 4);
 }
 
+using JobMemoryTest = PreloadFixture;
+
+TEST_F(JobMemoryTest, ALargeWriteFillsLittleSharedMemory) {
+  const std::string text = GenerateText(70 * kMiB + 1, 1);
+  ResetKernelTransferSize();
+  WriteAt(OpenFile(GetPath("file")), 0, text);
+  EXPECT_LT(GetKernelTransferSize(), kMaxIncidentalSize);
+  const std::string status = GetValue(ReadTextFile("/proc/self/status"));
+  constexpr std::string_view kField = "RssShmem:";
+  EXPECT_LE(std::stoull(status.substr(status.find(kField) + kField.size())) * kKiB, 20 * kMiB);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text);
+}
+
 }  // namespace
 }  // namespace stripeflow::test

@@ -1,0 +1,12 @@
+# With async I/O, the mount's memory had no useful bound
+
+**Found by** a model-run review of the manual.
+
+**Cause.** The mount holds a buffer for each request, and let the kernel send 65,535 of them. A caller can pass the same megabyte to all its calls, so its own memory is no bound.
+
+**Fix.** The kernel's `max_background` is now the number of the largest requests that fit in a quarter of the host's memory. Further submissions wait in the kernel.
+The mount cannot stop reading requests instead, since it waits for some of its own.
+
+**Cost.** Once that many requests wait for one silent server, other asynchronous calls and read-ahead wait too, until its failover.
+
+**Test.** `AsyncIoTest.TheKernelAdmitsOnlyTheRequestsThatFitInMemory` reads the kernel's limit. No test fills it.
