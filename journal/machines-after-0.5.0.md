@@ -137,7 +137,7 @@ The other rows stayed within 10% or the old range.
 | Default | 35.2, 41.7, 32.0 | 46.8, 52.7, 25.2 | 54.8, 85.5, 56.4 |
 | `--no-async-io` | 61.5, 61.3, 61.7 | 61.1, 53.0, 55.9 | 92.0, 89.8, 91.2 |
 
-The likely cause is the fix for [the order of a thread's writes](bugs/libaio-writes-reordered.md): a reader with a write or an ioctl waits until all requests with lower ids have been read. On Linux 7.3 with `--async-io`, one run each gave 57% with it and 64% before.
+[The cause](bugs/shared-poll-starts-threads.md) was found and fixed later. Our first guess was wrong: the fix for [the order of a thread's writes](bugs/libaio-writes-reordered.md): a reader with a write or an ioctl waits until all requests with lower ids have been read. On Linux 7.3 with `--async-io`, one run each gave 57% with it and 64% before.
 Waiting only for the same thread's writes after that (c25cc686) gained nothing measurable, so the wait for missing ids remains the suspect. The fix stays, since it ends a wrong result. Its measurement on 7.3 had shown only 1 to 9%.
 
 Against the [baseline](baseline.md), through the C API: 256 processes on 16 disks of 100 MiB/s, Linux 7.3, an idle host, three alternating runs, MiB/s.
