@@ -1,18 +1,17 @@
 // A mount fetches the rest of a thread's path with one of its lookups, and answers the following
 // requests from that walk. No request marks the end of a system call: the kernel may end one after
-// any request, the next call may have the same arguments, and the working directory may change
-// between them without a request.
+// any request, and the next call may have the same arguments. Between them, the working directory,
+// or a symbolic link or mount outside, may change without a request. So a call can enter the mount
+// at any directory, and with any name of its path. The mount finds that entry at each request.
 //
 // Directory `d` has the subdirectory `d` + 1 under every name. A path has one or two names.
 //
 // Properties: no answer is from before its system call, or from before a change of the directory
 // through the same mount.
 //
-// weakened: NO_CALL_CHECK     A request is answered without a comparison of the call's arguments.
-// weakened: REUSE_FIRST       The lookup that has fetched the walk is answered from it again.
-// weakened: REPEATED_NAMES    A walk includes a name that its path has twice.
-// weakened: RELATIVE_GETATTR  A getattr request is answered for a relative path too.
-// weakened: IGNORE_OWN_CHANGE The mount's own changes do not end the use of a walk.
+// weakened: ANSWER_FIRST_LOOKUP A call's first lookup is answered if the arguments are the same.
+// weakened: ANSWER_ENTRY        So is the getattr request for the directory at which it enters.
+// weakened: IGNORE_OWN_CHANGE   The mount's own changes do not end the use of a walk.
 
 #define MAX_VERSION 2
 
@@ -27,42 +26,32 @@ active proctype Change() {
 }
 
 // The arguments of the current call.
-bool is_absolute;
 bit names[2];
 byte name_count;
-#define ARGUMENTS (is_absolute + 2 * names[0] + 4 * names[1] + 8 * name_count)
+#define ARGUMENTS (names[0] + 2 * names[1] + 4 * name_count)
+byte entry_directory;
 
 bool has_walk;
 bool has_next_step;
 byte walk_arguments;
 byte walk_base;
-bit walk_names[2];
 byte walk_version;
 
-#ifdef NO_CALL_CHECK
-#define IS_SAME_CALL true
-#else
-#define IS_SAME_CALL (walk_arguments == ARGUMENTS)
-#endif
+#define IS_IN_WALK (has_walk && walk_arguments == ARGUMENTS && directory == walk_base + 1)
 #ifdef IGNORE_OWN_CHANGE
-#define IS_USABLE (has_walk && IS_SAME_CALL)
+#define IS_USABLE IS_IN_WALK
 #else
-#define IS_USABLE (has_walk && IS_SAME_CALL && walk_version >= own_version)
+#define IS_USABLE (IS_IN_WALK && walk_version >= own_version)
 #endif
-#ifdef REUSE_FIRST
-#define IS_REUSED (directory == walk_base && names[index] == walk_names[0])
+#ifdef ANSWER_FIRST_LOOKUP
+#define ALLOWS_LOOKUP true
 #else
-#define IS_REUSED false
+#define ALLOWS_LOOKUP (directory != entry_directory)
 #endif
-#ifdef REPEATED_NAMES
-#define HAS_UNIQUE_NAMES true
-#else
-#define HAS_UNIQUE_NAMES (names[0] != names[1])
-#endif
-#ifdef RELATIVE_GETATTR
+#ifdef ANSWER_ENTRY
 #define ALLOWS_GETATTR true
 #else
-#define ALLOWS_GETATTR is_absolute
+#define ALLOWS_GETATTR (directory != entry_directory)
 #endif
 
 active proctype Thread() {
@@ -71,30 +60,28 @@ active proctype Thread() {
   byte index;
 call:
   atomic {
-    if :: is_absolute = true; directory = 0 :: is_absolute = false; select(directory : 0 .. 1) fi;
     if :: names[0] = 0 :: names[0] = 1 fi;
     if :: names[1] = 0 :: names[1] = 1 fi;
     select(name_count : 1 .. 2);
-    index = 0;
+    select(index : 0 .. 1);
+    select(directory : 0 .. 1);
+    entry_directory = directory;
     start_version = version
   };
   do
   :: d_step { // The getattr request of a permission check.
-       IS_USABLE && ALLOWS_GETATTR && directory == walk_base + 1 ->
-       assert(walk_version >= start_version)
+       IS_USABLE && ALLOWS_GETATTR -> assert(walk_version >= start_version)
      }
   :: d_step { // A lookup request.
        index < name_count ->
        if
-       :: IS_USABLE && IS_REUSED -> assert(walk_version >= start_version)
-       :: IS_USABLE && has_next_step && directory == walk_base + 1 &&
-          names[index] == walk_names[1] ->
+       :: IS_USABLE && ALLOWS_LOOKUP && has_next_step && index == 1 ->
           has_next_step = false;
           assert(walk_version >= start_version && walk_version >= own_version)
        :: else ->
-          has_walk = index == 0 && name_count == 2 && HAS_UNIQUE_NAMES;
+          has_walk = index == 0 && name_count == 2;
           has_next_step = true; walk_arguments = ARGUMENTS; walk_base = directory;
-          walk_names[0] = names[0]; walk_names[1] = names[1]; walk_version = version
+          walk_version = version
        fi;
        directory++; index++
      }

@@ -154,6 +154,42 @@ TEST_F(PathWalkTest, AnUnfinishedWalkAnswersNoLaterCall) {
   }
 }
 
+// The first call ends in "a". The second one has the same arguments, and enters the mount there.
+TEST_F(PathWalkTest, AnIdenticalCallThatEntersAtALaterDirectorySeesAChange) {
+  const FileDescriptor directory = OpenFile(GetPath("a"), O_PATH);
+  const fs::path link = cluster().GetScratchPath("a/file");
+  fs::create_directory(link.parent_path());
+  const auto access_through = [&](const std::string& target) {
+    fs::remove(link);
+    fs::create_symlink(target, link);
+    return CallWithAllRegisters(SYS_faccessat, AT_FDCWD, link.c_str());
+  };
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_EQ(access_through(GetPath("a")), 0);
+    OpenFile(GetSecondPath("a/file"));
+    ASSERT_EQ(access_through(fmt::format("/proc/self/fd/{}/file", directory.get())), 0);
+    fs::remove(GetSecondPath("a/file"));
+  }
+}
+
+TEST_F(PathWalkTest, APathThroughSymbolicLinksOrFromADescriptorMakesFewLookups) {
+  constexpr int kDirectoryCount = 50;
+  fs::create_symlink(GetPath("a"), cluster().GetScratchPath("absolute"));
+  fs::create_symlink("absolute", cluster().GetScratchPath("relative"));
+  const FileDescriptor base = OpenFile(GetPath("a"), O_PATH);
+  int index = 0;
+  for (const std::string& prefix : {cluster().GetScratchPath("relative/"), std::string()}) {
+    const int lookup_count = CountLookups([&] {
+      for (int count = 0; count < kDirectoryCount; ++count) {
+        const std::string path = fmt::format("{}b/c/d/e/{}", prefix, ++index);
+        EXPECT_EQ(::mkdirat(base.get(), path.c_str(), 0755), 0);
+      }
+    });
+    // The kernel sends five lookups from "a" on, and up to two requests before those.
+    EXPECT_LE(lookup_count, 4 * kDirectoryCount) << prefix;
+  }
+}
+
 // The first call passes both directories once, and then fails outside the mount.
 TEST_F(PathWalkTest, AFailedRenameLeavesNoDirectoryToAnIdenticalOne) {
   const fs::path link = cluster().GetScratchPath("a/b");

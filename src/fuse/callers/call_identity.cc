@@ -28,15 +28,29 @@ SystemCallInfo ReadWaitingCall(pid_t thread_id) {
 
 }  // namespace
 
+std::vector<std::string_view> SplitPath(std::string_view path) {
+  std::vector<std::string_view> names;
+  while (!path.empty()) {
+    const std::string_view name = path.substr(0, path.find('/'));
+    path.remove_prefix(std::min(name.size() + 1, path.size()));
+    if (!name.empty() && name != ".") names.push_back(name);
+  }
+  return names;
+}
+
 PathCall ReadPathCall(pid_t thread_id) {
   const SystemCallInfo info = ReadWaitingCall(thread_id);
   const bool is_rename = info.kind == CallKind::kRename;
   const std::uint64_t address =
       info.queried_path_address != 0 ? info.queried_path_address : info.path_addresses[0];
   if (address == 0 || (is_rename && !info.may_remove_file)) return {};
-  PathCall call{.registers = info.registers,
-                .path = ReadString(thread_id, address),
-                .may_be_prepared = info.may_create_file || info.may_remove_file};
+  // A call with a base has it in the argument before the path.
+  const std::uint64_t first_argument = info.registers[2];
+  PathCall call{
+      .registers = info.registers,
+      .base_descriptor = first_argument == address ? AT_FDCWD : static_cast<int>(first_argument),
+      .path = ReadString(thread_id, address),
+      .may_be_prepared = info.may_create_file || info.may_remove_file};
   if (!is_rename) return call;
   call.target_path = ReadString(thread_id, info.path_addresses[1]);
   const bool has_one_base = call.path.starts_with('/') == call.target_path.starts_with('/');

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <string>
+#include <vector>
 
 #include "fuse/callers/call_kind.h"
 
@@ -17,10 +20,14 @@ struct PathCall {
   }
 
   CallRegisters registers{};
+  int base_descriptor = AT_FDCWD;
   std::string path;
   std::string target_path;       // Of a rename, from the same base as `path`.
   bool may_be_prepared = false;  // See fuse/operations/create_operations.h.
 };
+
+// Returns the names in `path`, except for ".".
+std::vector<std::string_view> SplitPath(std::string_view path);
 
 // These four are for a thread that waits for the reply to its request.
 PathCall ReadPathCall(pid_t thread_id);

@@ -16,16 +16,6 @@ constexpr Duration kReplyLifetime = 1s;
 
 using Names = std::vector<std::string_view>;
 
-Names SplitPath(std::string_view path) {
-  Names names;
-  while (!path.empty()) {
-    const std::string_view name = path.substr(0, path.find('/'));
-    path.remove_prefix(std::min(name.size() + 1, path.size()));
-    if (!name.empty() && name != ".") names.push_back(name);
-  }
-  return names;
-}
-
 // The first lookup of a later call with the same path must differ from all that a walk answers.
 bool MayFetchName(std::string_view name, const Names& names) {
   return name != ".." && name.size() <= kMaxNameSize && std::ranges::count(names, name) == 1;

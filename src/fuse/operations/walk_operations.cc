@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/run_on_executor.h"
+#include "fuse/callers/first_lookup.h"
 #include "fuse/mount.h"
 #include "fuse/operations/create_operations.h"
 
@@ -14,6 +15,25 @@ using WalkPtr = PathWalks::WalkPtr;
 Task<PathCall> FetchCall(Shard& shard, pid_t thread_id) {
   return RunOnExecutor(shard.loop(), shard.job_executor(),
                        [thread_id] { return ReadPathCall(thread_id); });
+}
+
+struct LocatedCall {
+  PathCall call;
+  std::optional<PathReference> first_lookup;  // Set only if `call` has the walk's arguments.
+};
+
+// A call can end after any request. The next one can have the same arguments, but enter the mount
+// at a later directory, if a symbolic link or mount outside has changed. So a walk answers only
+// requests that follow a lookup of their own call, which has replaced any earlier call's walk.
+Task<LocatedCall> LocateCall(Shard& shard, pid_t thread_id, PathCall walk_call) {
+  const auto locate = [thread_id, walk_call = std::move(walk_call),
+                       device = shard.mount().connection().device] {
+    LocatedCall located{ReadPathCall(thread_id)};
+    if (located.call == walk_call)
+      located.first_lookup = FindFirstLookup(thread_id, walk_call, device);
+    return located;
+  };
+  return RunOnExecutor(shard.loop(), shard.job_executor(), locate);
 }
 
 // Whether PrepareOpen will look up the last names of `walk`. A mkdir keeps its name in the walk,
@@ -151,8 +171,16 @@ Task<Result<WalkPtr>> SelectWalk(Shard& shard, fuse_ctx caller, PathReference pa
                          !(shard.prepared_opens().HasOtherCreator(thread_id, known_id, now) &&
                            MayDeferCommit(shard, thread_id));
   if (!may_continue && !may_begin) co_return WalkPtr();
-  PathCall call = co_await FetchCall(shard, thread_id);
-  if (may_continue && call == previous->call) co_return previous;
+  PathCall call;
+  if (may_continue && previous->answered_count != 0) {
+    LocatedCall located = co_await LocateCall(shard, thread_id, previous->call);
+    if (located.first_lookup && !HaveEqualFields(*located.first_lookup, path)) co_return previous;
+    call = std::move(located.call);
+  } else {
+    call = co_await FetchCall(shard, thread_id);
+    // MayKernelCacheRoot or ConfirmRepetition shows that it is the same call.
+    if (may_continue && call == previous->call) co_return previous;
+  }
   const WalkPtr walk = may_begin ? PathWalk::Plan(std::move(call), path) : nullptr;
   if (walk && WillPrepareOpen(shard, thread_id, *walk)) walk->OmitLastNames();
   co_return walk;
@@ -192,13 +220,12 @@ Task<std::optional<FileInfo>> FindWalkedDirectory(Shard& shard, fuse_ctx caller,
   const std::span<const FileInfo> files =
       std::span(walk->reply.files).first(std::min(walk->answered_count, walk->reply.files.size()));
   const auto directory = std::ranges::find(files, id, &FileInfo::id);
-  // The same relative path could start at that directory in a later call. A change through this
-  // mount is no obstacle, since the reply has no timeout.
+  // A change through this mount is no obstacle, since the reply has no timeout.
   const bool may_answer = directory != files.end() && walk->call.is_absolute() &&
                           shard.loop().Now() < walk->reply_time + PathWalks::kMaxAttributeAge;
   if (may_answer) {
-    const PathCall call = co_await FetchCall(shard, thread_id);
-    if (call != walk->call) co_return std::nullopt;
+    const LocatedCall located = co_await LocateCall(shard, thread_id, walk->call);
+    if (!located.first_lookup || located.first_lookup->base == id) co_return std::nullopt;
   }
   walks.Add(thread_id, walk);
   co_return may_answer ? std::optional(*directory) : std::nullopt;

@@ -6,7 +6,7 @@
 // The kernel looks up one name at a time. At the lookup of a known directory, the mount reads the
 // path from the thread's system call, and fetches all its further names in the same metadata call.
 // That *walk* answers the thread's next lookups, each once and in order, while it has the same
-// arguments. A later call with those arguments repeats the first lookup, which replaces the walk.
+// arguments. The first lookup of a later call with those arguments replaces the walk.
 // See specs/path_walk.pml and journal/path-walks.md.
 //
 // A rename passes its directories twice, and the walk answers both passes: specs/rename_walks.pml.
