@@ -109,6 +109,22 @@ TEST_F(SiteTest, AQuotaAppliesToTheFirstGrowthOnAMount) {
             EDQUOT);
 }
 
+TEST_F(SiteTest, ANewMountWaitsForTheFirstCountOfAQuota) {
+  {
+    const UserScope user(kUser);
+    WriteWholeFile(GetPath("file"), "text");
+  }
+  ChangeQuota({"set", "--user", "60001", "--files", "1"});
+  // The count's size query waits for them, longer than the service delays its reply.
+  for (const int index : {0, 1, 2}) cluster().Pause(Server(index));
+  const std::jthread creator([&] {
+    const UserScope user(kUser);
+    EXPECT_EQ(GetErrno(::mkdir(GetSecondPath("directory").c_str(), 0755)), EDQUOT);
+  });
+  std::this_thread::sleep_for(1500ms);
+  for (const int index : {0, 1, 2}) cluster().Resume(Server(index));
+}
+
 TEST_F(SiteTest, TheFirstGrowthOfAnOpenFileNeedsNoMetadataService) {
   OpenFile(GetPath("file"));
   const FileDescriptor file = OpenFile(GetSecondPath("file"), O_WRONLY);

@@ -115,11 +115,19 @@ QuotaOwners QuotaTable::SelectLimited(QuotaOwners owners) {
   return owners;
 }
 
+bool QuotaTable::IsCountPending(const QuotaOwners& owners) {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(owners,
+                             [&](QuotaOwner owner) { return accounts_[owner].is_count_pending; });
+}
+
 void QuotaTable::NoteRefreshEnd(const QuotaOwners& owners, TimePoint now, bool has_succeeded) {
   const std::scoped_lock lock(mutex_);
   for (const QuotaOwner owner : owners) {
-    std::optional<TimePoint>& refresh_time = accounts_[owner].refresh_time;
-    if (has_succeeded || refresh_time) refresh_time = now;
+    Account& account = accounts_[owner];
+    if (!has_succeeded && !account.refresh_time) continue;
+    account.refresh_time = now;
+    if (!has_succeeded) account.is_count_pending = false;
   }
 }
 
@@ -153,6 +161,8 @@ void QuotaTable::EndRefresh(const OwnerQuota& quota, TimePoint start_time, bool 
   const std::scoped_lock lock(mutex_);
   Account& account = accounts_[quota.owner];
   account.limits = quota.limits;
+  account.is_count_pending = account.limits != QuotaAmount() && !quota.usage_age_ms &&
+                             account.count_time == TimePoint::min();
   // Without limits nothing is counted, and the first count under new limits has these charges.
   TimePoint counted_time =
       account.limits == QuotaAmount() ? start_time - kEffectDelay : TimePoint::min();

@@ -59,6 +59,9 @@ class QuotaTable {
   std::optional<TimePoint> FindRefreshTime(const QuotaOwners& owners);
   // Omits the owners whose limits are unknown.
   QuotaOwners SelectLimited(QuotaOwners owners);
+  // Whether one of `owners` has limits, and the service that answered the last refresh was still
+  // making its first count.
+  bool IsCountPending(const QuotaOwners& owners);
   void NoteRefreshEnd(const QuotaOwners& owners, TimePoint now, bool has_succeeded);
   // Returns true if no caller has got that for one of `owners` within kQuotaRefreshInterval. The
   // caller must then refresh them all.
@@ -90,6 +93,7 @@ class QuotaTable {
     QuotaAmount limits;
     QuotaAmount usage;
     TimePoint count_time = TimePoint::min();  // At or before the start of the count of `usage`.
+    bool is_count_pending = false;
     TimePoint next_refresh_time = TimePoint::min();
     std::optional<TimePoint> refresh_time;
     QuotaAmount reserved;

@@ -47,20 +47,27 @@ Task<Result<QuotaReply>> ReadQuotas(Shard& shard, QuotaOwners owners, TimePoint 
 Task<Status> RefreshQuotas(Shard& shard, QuotaOwners owners) {
   QuotaTable& quotas = shard.mount().quotas();
   const bool has_limits = quotas.FindRefreshTime(owners).has_value();
-  const TimePoint deadline =
-      has_limits ? shard.loop().Now() + kRefreshTimeout : shard.link().GetDeadline();
-  const Status status = (co_await ReadQuotas(shard, owners, deadline, /*is_exact=*/false)).status();
+  const TimePoint deadline = shard.link().GetDeadline();
+  Status status;
+  // The service waits for its count before each reply.
+  do {
+    const TimePoint now = shard.loop().Now();
+    if (now >= deadline)
+      co_return MakeError(ETIMEDOUT, "the first count of a quota's usage has not ended");
+    const TimePoint call_deadline = has_limits ? now + kRefreshTimeout : deadline;
+    status = (co_await ReadQuotas(shard, owners, call_deadline, /*is_exact=*/false)).status();
+  } while (status.ok() && quotas.IsCountPending(owners));
   quotas.NoteRefreshEnd(owners, shard.loop().Now(), status.ok());
   co_return has_limits ? Status() : status;
 }
 
-// Waits for a refresh only if the limits are older than kLimitLifetime.
+// Waits for a refresh only if the limits are older than kLimitLifetime, or the usage is unknown.
 Task<Status> RefreshQuotasIfDue(Shard& shard, const QuotaOwners& owners) {
   QuotaTable& quotas = shard.mount().quotas();
   const TimePoint now = shard.loop().Now();
   const bool is_refresh_due = quotas.TakeRefresh(owners, now);
   const std::optional<TimePoint> refresh_time = quotas.FindRefreshTime(owners);
-  if (refresh_time < now - kLimitLifetime) {
+  if (refresh_time < now - kLimitLifetime || quotas.IsCountPending(owners)) {
     const bool is_unlimited = refresh_time && quotas.SelectLimited(owners).empty();
     const TimePoint deadline = is_unlimited ? now + kUnlimitedOwnerTimeout : TimePoint::max();
     const Promise<Status> refresh = shard.RunDetached(RefreshQuotas(shard, owners));
