@@ -278,6 +278,36 @@ TEST_F(ExtendedAttributeTest, AChangeOfAnAclAppliesUnderANewNameAfterManyOtherLo
   EXPECT_EQ(GetAttribute(reader.GetPath("new"), kAccessAcl), MakeAcl(0644, 0));
 }
 
+TEST_F(ExtendedAttributeTest, ADescriptorShowsEachChangeOfTheAcl) {
+  WriteWholeFile(GetSecondPath("file"), "");
+  ASSERT_EQ(SetAttribute(GetSecondPath("file"), kAccessAcl, MakeAcl(0644, 4)), 0);
+  // The permission check of this open asks for the ACL.
+  const FileDescriptor file =
+      RunAs(kUser, kGroup, [&] { return OpenFile(GetPath("file"), O_RDONLY); });
+  for (const int permissions : {0, 4, 0}) {
+    const std::string acl = MakeAcl(0644, permissions);
+    ASSERT_EQ(SetAttribute(GetSecondPath("file"), kAccessAcl, acl), 0);
+    std::string value(acl.size(), '\0');
+    ASSERT_EQ(::fgetxattr(file.get(), kAccessAcl.c_str(), value.data(), value.size()),
+              std::ssize(acl));
+    EXPECT_EQ(value, acl) << "permissions=" << permissions;
+  }
+}
+
+TEST_F(ExtendedAttributeTest, ANewOwnerCanChangeADirectoryWhoseGroupChangesDuringTheCall) {
+  const std::string path = GetPath("directory");
+  const std::string second_path = GetSecondPath("directory");
+  fs::create_directory(path);
+  // The lookup of the chmod waits for the rest of a second after this reply.
+  std::this_thread::sleep_for(400ms);
+  ASSERT_EQ(::chown(second_path.c_str(), kUser, -1), 0);
+  const std::jthread second_change([&] {
+    std::this_thread::sleep_for(200ms);
+    EXPECT_EQ(::chown(second_path.c_str(), -1, kGroup), 0);
+  });
+  EXPECT_EQ(RunAs(kUser, kGroup, [&] { return GetErrno(::chmod(path.c_str(), 0700)); }), 0);
+}
+
 TEST_F(ExtendedAttributeTest, ANewOwnerCanSetTheAclInItsFirstCall) {
   fs::create_directory(GetPath("directory"));
   const FileDescriptor file = OpenFile(GetPath("file"));

@@ -47,8 +47,9 @@ TimePoint DirectoryPermissions::ScheduleLookup(const FileInfo& info, TimePoint n
   Entry& entry = found->second;
   if (info.permission_version > entry.permissions.version && now < entry.expiry &&
       !HaveEqualOwnership(entry.permissions, Permissions::FromFile(info))) {
+    // This is no reply, so it cannot hide a further change from the lookup's repetition.
     entry = {.permissions = Permissions::FromFile(info),
-             .expiry = now + kReplyLifetime,
+             .expiry = entry.expiry,
              .min_lookup_time = entry.expiry + kRoundedDirectoryAttributeTimeout};
   }
   return entry.min_lookup_time;
@@ -79,7 +80,9 @@ bool DirectoryPermissions::HasNewerTimes(const FileInfo& info) {
 
 void DirectoryPermissions::RemoveExpired(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry < now; });
+  std::erase_if(entries_, [&](const auto& entry) {
+    return std::max(entry.second.expiry, entry.second.min_lookup_time) < now;
+  });
 }
 
 }  // namespace stripeflow::mount

@@ -151,6 +151,8 @@ void FileNode::RecordFirstOpen() {
   if (query_start_time_ < link_.loop().Now() - kMaxWatchAge) RecordSizeNotice();
   watch.size_time = query_start_time_;
   watch.page_time = link_.loop().Now();
+  // It would answer fgetxattr.
+  DropKernelAcl();
 }
 
 std::uint64_t FileNode::ChooseLookupSize() const {

@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include "base/run_on_executor.h"
+#include "fuse/callers/call_identity.h"
+#include "fuse/connection/hidden_directory.h"
 #include "fuse/mount.h"
 #include "fuse/operations/attribute_operations.h"
 #include "fuse/operations/path_operations.h"
@@ -51,6 +54,18 @@ Task<Result<ExtendedAttributesReply>> FetchAttributes(Shard& shard, const Reques
   co_return MakeReplyWithoutUserAttributes(*deleted);
 }
 
+// A call on a descriptor sends no lookup or getattr request first.
+Task<Status> UpdateAclOfOpenFile(Shard& shard, const Request& request, FileNode& node) {
+  const pid_t thread_id = request.caller().pid;
+  if (IsMountThread(thread_id)) co_return Status();
+  const auto check = [thread_id, name = node.name] { return IsQueryingName(thread_id, name); };
+  const bool follows_lookup = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
+  if (follows_lookup) co_return Status();
+  const Result<FileInfo> info = co_await shard.link().LookUpFile(node.id);
+  if (info.ok() && node.UpdatePermissions(*info)) node.kernel_size.RequestRefresh();
+  co_return info.status().code() == ESTALE ? Status() : info.status();
+}
+
 Task<Status> GetAcl(Shard& shard, Request& request, FileId id, std::string name,
                     std::size_t max_size) {
   ExtendedAttributes attributes;
@@ -62,7 +77,11 @@ Task<Status> GetAcl(Shard& shard, Request& request, FileId id, std::string name,
     if (reply.file.type == FileType::kRegular) {
       SF_CO_ASSIGN_OR_RETURN(node, shard.files().UpdateNode(reply.file));
     }
+  } else if (node->open_count != 0) {
+    SF_CO_RETURN_IF_ERROR(co_await UpdateAclOfOpenFile(shard, request, *node));
   }
+  // The kernel would answer fgetxattr from this reply, unless an invalidation precedes it.
+  if (node && node->open_count != 0) node->kernel_size.DiscardPendingReplies();
   ReplyAttribute(request, node ? node->PrepareAclReply() : attributes, name, max_size);
   co_return Status();
 }
