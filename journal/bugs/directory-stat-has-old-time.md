@@ -16,6 +16,8 @@ Reads of `/proc/PID/syscall` for each create, rename and `stat`, counted with `s
 | 16 in one directory | 21.8, 21.8, 22.2 | 21.8, 22.0, 21.9 |
 | 16, each in its own | 16.4, 17.0, 16.4 | 17.5, 17.0, 16.9 |
 
-**What remains.** The mount does not recognize a path that ends in a symbolic link to the directory, or any path without ptrace access.
+**Second fix.** Through a symbolic link, 6 of 164 calls still had the old time. A `stat` whose path lacks the directory's name now counts as ending there, and none of 15,233 did.
 
-**Test.** `DirectoryChangeTest.StatShowsAnotherMountsChangeBesideOtherStats`, which failed in 2 of 4 runs without the fix.
+**What remains.** The mount recognizes no path without ptrace access, nor one that passes the directory and returns to it through a symbolic link.
+
+**Test.** `DirectoryChangeTest.StatShowsAnotherMountsChangeBesideOtherStats`, which failed in 2 of 4 runs without the fix, and `StatThroughASymbolicLinkShowsAnotherMountsChange`.

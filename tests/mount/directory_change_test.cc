@@ -37,6 +37,25 @@ TEST_F(DirectoryChangeTest, TheMountPointShowsEachOwnChangeAtOnce) {
 }
 
 // The kernel discards the attributes of a lookup that another one has overtaken.
+TEST_F(DirectoryChangeTest, StatThroughASymbolicLinkShowsAnotherMountsChange) {
+  const std::string alias = cluster().GetScratchPath("alias");
+  ASSERT_EQ(::mkdir(GetPath("directory").c_str(), 0755), 0);
+  ASSERT_EQ(::symlink(GetPath("directory").c_str(), alias.c_str()), 0);
+  const auto get_time = [path = alias + "/"] {
+    const timespec time = GetAttributes(path).st_mtim;
+    return std::pair(time.tv_sec, time.tv_nsec);
+  };
+  std::vector<std::jthread> pollers;
+  for (int index = 0; index < 6; ++index) pollers.push_back(RunRepeatedly([&] { get_time(); }));
+  auto previous_time = get_time();
+  for (int index = 0; index < 500; ++index) {
+    const std::string link_path = GetSecondPath("directory/" + std::to_string(index));
+    ASSERT_EQ(::symlink("target", link_path.c_str()), 0);
+    const auto time = get_time();
+    ASSERT_NE(time, std::exchange(previous_time, time)) << "index=" << index;
+  }
+}
+
 TEST_F(DirectoryChangeTest, StatShowsAnotherMountsChangeBesideOtherStats) {
   const std::string path = GetPath("directory");
   ASSERT_EQ(::mkdir(path.c_str(), 0755), 0);

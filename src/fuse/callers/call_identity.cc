@@ -68,10 +68,13 @@ bool IsQueryingName(pid_t thread_id, const std::string& name) {
 }
 
 bool IsQueryingDirectory(pid_t thread_id, const std::string& name) {
-  const std::uint64_t address = ReadWaitingCall(thread_id).queried_path_address;
-  if (address == 0) return false;
-  const std::filesystem::path path = ReadPath(thread_id, address).lexically_normal();
-  return (path.has_filename() ? path : path.parent_path()).filename() == name;
+  const SystemCallInfo call = ReadWaitingCall(thread_id);
+  if (call.queried_path_address == 0) return false;
+  const std::string path = ReadPath(thread_id, call.queried_path_address).lexically_normal();
+  const std::vector<std::string_view> names = SplitPath(path);
+  if (!names.empty() && names.back() == name) return true;
+  // The name is from a symbolic link. The creates through that link must not pay for this.
+  return call.kind != CallKind::kFileOperation && std::ranges::count(names, name) == 0;
 }
 
 bool HasCallEnded(pid_t thread_id, const CallRegisters& registers) {

@@ -34,7 +34,7 @@ PathCall ReadPathCall(pid_t thread_id);
 CallRegisters ReadCallRegisters(pid_t thread_id);
 // Whether the thread's call is known to have looked up `name` as the last component of its path.
 bool IsQueryingName(pid_t thread_id, const std::string& name);
-// The same for a directory, whose name can precede a final "/" or "/.".
+// Whether its path may end in the directory `name`, also through a symbolic link.
 bool IsQueryingDirectory(pid_t thread_id, const std::string& name);
 
 // Whether the thread is known to have left the call with `registers`.
