@@ -1,17 +1,22 @@
-# An `O_PATH` descriptor gives `ESTALE` after its mount unlinks the file
+# An `O_PATH` descriptor gave `ESTALE` after its mount had unlinked the file
 
-**Found by** a model-run comparison with ext4. **Open.**
+**Found by** a model-run comparison with ext4. **Open before Linux 6.18.**
 
-**Cause.** The kernel sends no request for such an `open`, so the mount deletes the file at once.
+**Cause.** The kernel sends no request for such an `open`, so the mount deleted the file at once.
 
-**Why it is not fixed.** The only sign of the last reference is `FUSE_FORGET`, and unused dentries delay that too. A trace of the mount's requests for 3 s after the unlink of a closed file showed:
+**Fix.** The only sign of a reference is that the kernel keeps the inode, and unused dentries have that effect too. `FUSE_NOTIFY_PRUNE` drops those. Whether the inode remained after the unlink of a closed file:
 
-| File | `FUSE_FORGET` |
-|---|---|
-| Only written | Yes |
-| Also used with `SEEK_END`, which gives it a dentry in the hidden directory | No |
-| Renamed by another host before the unlink | No |
+| File | Before the notification | After it |
+|---|---|---|
+| Only written, or also watched with inotify | No | No |
+| Used with `SEEK_END`, which gives it a dentry in the hidden directory | Yes | No |
+| Renamed by another host, with or without a watch | Yes | No |
+| With an `O_PATH` descriptor | Yes | Yes |
+| With a watch, and removed by the ioctl of `stripeflow rm -r` | | Yes |
 
-Waiting for it would keep old checkpoints until the kernel is short of memory, and new ones would get `ENOSPC`. The mount could drop its own dentry, but it does not record a file's old names.
+So the release of an orphan now waits until the inode is gone, and an open meanwhile takes the orphan back. The last row is released at once, like a file that another host removes.
 
-**Test.** `tests/known_issues/path_descriptor_of_unlinked_file_is_stale.py` expects the failure.
+**Cost, counted.** One to three notifications for each deleted file, and three more every 250 ms while a descriptor remains. A quota's exact count on that mount can wait for the first second of that.
+If the kernel's link count were wrong, an inotify watch would delay the deletion until its own end. No test has shown that.
+
+**Test.** `OrphanTest.LivesUntilTheCloseOfADescriptorWithoutAHandle` and `IsDeletedDespiteAnInotifyWatch`. On older kernels, `tests/known_issues/path_descriptor_of_unlinked_file_is_stale.py` expects the failure.

@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/inotify.h>
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -41,6 +42,42 @@ TEST_F(OrphanTest, OutlivesThePauseOfItsMountUntilItsLastClose) {
   EXPECT_EQ(ReadAt(file_, 0, 100), "texts");
   file_ = FileDescriptor();
   EXPECT_TRUE(WaitUntil([&] { return IsDeleted(); }));
+}
+
+TEST_F(OrphanTest, LivesUntilTheCloseOfADescriptorWithoutAHandle) {
+  if (!HasKernelVersion(6, 18)) GTEST_SKIP() << "FUSE_NOTIFY_PRUNE needs Linux 6.18";
+  const auto reopen = [](const FileDescriptor& file, int flags) {
+    return OpenFile(fmt::format("/proc/self/fd/{}", file.get()), flags | O_CLOEXEC);
+  };
+  // This gives the inode a second dentry, which the kernel keeps after the last close.
+  ASSERT_EQ(::lseek(file_.get(), 0, SEEK_END), 4);
+  FileDescriptor reference = reopen(file_, O_PATH);
+  file_ = FileDescriptor();
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_FALSE(WaitUntil([&] { return IsDeleted(); }, 1500ms));
+    EXPECT_EQ(GetAttributes(reference).st_size, 4);
+    EXPECT_EQ(ReadAt(reopen(reference, O_RDONLY), 0, 100), "text");
+  }
+  reference = FileDescriptor();
+  EXPECT_TRUE(WaitUntil([&] { return IsDeleted(); }));
+}
+
+TEST_F(OrphanTest, IsDeletedDespiteAnInotifyWatch) {
+  constexpr int kFileCount = 10;  // `rm -r` removes most of them without the kernel.
+  const FileDescriptor watches(::inotify_init1(IN_CLOEXEC));
+  ASSERT_EQ(::mkdir(GetPath("directory").c_str(), 0755), 0);
+  std::vector<FileDescriptor> remote_files;
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string name = fmt::format("directory/{}", index);
+    WriteWholeFile(GetPath(name), "text");
+    ASSERT_GE(::inotify_add_watch(watches.get(), GetPath(name).c_str(), IN_MODIFY), 0);
+    remote_files.push_back(OpenFile(GetSecondPath(name), O_RDONLY | O_CLOEXEC));
+  }
+  ASSERT_TRUE(IsOk(cluster().Run({"rm", "-r", GetPath("directory")})));
+  for (FileDescriptor& file : remote_files) {
+    remote_ = std::move(file);
+    ASSERT_TRUE(WaitUntil([&] { return IsDeleted(); }));
+  }
 }
 
 TEST_F(OrphanTest, IsDeletedByAnotherMountOfTheHostOnceItsMountHasDied) {

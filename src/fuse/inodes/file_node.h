@@ -27,6 +27,8 @@ namespace stripeflow::mount {
 struct Orphan {
   SessionId session = 0;
   SessionPin pin;
+  // The kernel has removed the name itself. Otherwise an inotify watch would keep the inode.
+  bool is_known_to_kernel = false;
 };
 
 // What a lookup or create returned, kept for the getattr request that follows in the same system

@@ -30,9 +30,18 @@ constexpr int kMaxQueryCount = 100;
 // wait for the caller.
 constexpr std::chrono::seconds kRefreshTimeout(30);
 
+// FUSE_NOTIFY_PRUNE for one inode, which older headers lack.
+constexpr int kPruneCode = 9;
+struct PruneNotification {
+  std::uint32_t inode_count = 1;
+  std::uint32_t padding = 0;
+  std::uint64_t spare = 0;
+  std::uint64_t inode = 0;
+};
+
 // Sends `body`, followed by `size` bytes at `data`, which may be null. Returns errno or 0.
 template <typename Body>
-int SendNotification(int descriptor, fuse_notify_code code, Body body, std::uint32_t size = 0,
+int SendNotification(int descriptor, int code, Body body, std::uint32_t size = 0,
                      const void* data = nullptr) {
   fuse_out_header header{.len = static_cast<std::uint32_t>(sizeof(header) + sizeof(body)),
                          .error = code};
@@ -123,6 +132,14 @@ bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1, 0); }
 bool KernelInode::RaiseInflatedSize(std::uint64_t size) const {
   // Each RaiseSize leaves an empty page in the cache.
   return DiscardPages(kInflationSize - 1, kInflationStepCount * kInflationStep) && RaiseSize(size);
+}
+
+bool KernelInode::IsReferenced() const {
+  // An invalidation fails if the kernel has no such inode.
+  const PruneNotification prune{.inode = file_};
+  return DiscardPendingReplies() &&
+         SendNotification(connection_.descriptor, kPruneCode, prune) == 0 &&
+         DiscardPendingReplies();
 }
 
 bool KernelInode::DiscardPages(std::uint64_t offset, std::uint64_t size) const {

@@ -45,7 +45,7 @@ using PageMap = std::map<std::uint64_t, ByteVector>;
 // With this flag, the mount's own descriptor of a backing file reads from the page cache.
 inline constexpr int kCachedOpenFlag = O_NONBLOCK;
 
-// Changes the kernel's inode of one file. Except for the first two, these functions may block on
+// Changes the kernel's inode of one file. Except for the first three, these functions may block on
 // requests to the mount, so they must not run on a shard. `connection` must outlive them.
 class KernelInode {
  public:
@@ -59,6 +59,9 @@ class KernelInode {
   // Does the same, and then RaiseSize. It locks only pages at inflated offsets, and no shard serves
   // reads of those.
   bool RaiseInflatedSize(std::uint64_t size) const;
+  // For a file without a handle. Drops its unused dentries, and returns whether the inode remains,
+  // as for an O_PATH descriptor. The result is false before Linux 6.18, which cannot drop them.
+  bool IsReferenced() const;
 
   // Discards the pending replies, and drops the cached pages from `offset` on. A `size` of 0 stands
   // for all of them.

@@ -33,4 +33,20 @@ Task<> ReleaseScheduler::WaitForReleases(EventLoop& caller_loop) const {
     co_await SleepFor(caller_loop, kPollInterval);
 }
 
+void ReleaseScheduler::AddPending(FileId id, Orphan orphan) {
+  const std::scoped_lock lock(mutex_);
+  pending_orphans_[id].push_back(std::move(orphan));
+}
+
+bool ReleaseScheduler::IsPending(FileId id) const {
+  const std::scoped_lock lock(mutex_);
+  return pending_orphans_.contains(id);
+}
+
+std::vector<Orphan> ReleaseScheduler::TakePending(FileId id) {
+  const std::scoped_lock lock(mutex_);
+  auto entry = pending_orphans_.extract(id);
+  return entry.empty() ? std::vector<Orphan>() : std::move(entry.mapped());
+}
+
 }  // namespace stripeflow::mount

@@ -91,6 +91,8 @@ Task<Result<FileId>> RemoveName(Shard& shard, RemovalTable::Removal& removal, Me
     const FileId id = orphan_id.value_or(removal.file);
     if (id == 0) return;
     shard.mount().retries().EndHold(removal.thread_id, id);
+    // The removals of RemoveNames have no path.
+    orphan.is_known_to_kernel = orphan_id && !removal.path.path.empty();
     auto* adopt = orphan_id ? AdoptOrphan : AdoptPossibleOrphan;
     Shard& owner = shard.mount().GetShard(id);
     owner.Post([&owner, adopt, id, orphan] { adopt(owner, id, orphan); });

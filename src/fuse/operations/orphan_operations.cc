@@ -9,12 +9,43 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kHoldPollInterval = 5ms;
+// A call in progress, such as the unlink itself, also refers to the inode. An exact count of a
+// quota waits this long for it.
+constexpr Duration kCallReferenceTime = 1s;
+constexpr Duration kReferencePollInterval = 250ms;
 
 Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {
   const ReleaseOrphanRequest release{.session = orphan.session, .file = id};
   // After a failure the file is deleted when the session is closed.
   const Result<EmptyReply> reply = co_await shard.link().CallMeta(release);
   co_return reply.status();
+}
+
+// The kernel sends no request for an O_PATH descriptor. It ends early if an open takes the orphan
+// back, and returns false at `deadline`.
+Task<bool> TryReleaseUnreferenced(Shard& shard, FileId id, Duration interval, TimePoint deadline) {
+  const KernelInode inode(shard.mount().connection(), id);
+  while (shard.releases().IsPending(id)) {
+    if (!inode.IsReferenced()) {
+      const std::vector<Orphan> orphans = shard.releases().TakePending(id);
+      for (const Orphan& orphan : orphans) std::ignore = co_await ReleaseOrphan(shard, id, orphan);
+      break;
+    }
+    if (shard.loop().Now() >= deadline) co_return false;
+    co_await SleepFor(shard.loop(), interval);
+  }
+  co_return true;
+}
+
+Task<> ReleaseAfterDescriptors(Shard& shard, FileId id) {
+  co_await TryReleaseUnreferenced(shard, id, kReferencePollInterval, TimePoint::max());
+}
+
+Task<Status> ReleaseAfterCalls(Shard& shard, FileId id) {
+  const bool has_ended = co_await TryReleaseUnreferenced(shard, id, kHoldPollInterval,
+                                                         shard.loop().Now() + kCallReferenceTime);
+  if (!has_ended) shard.RunUntilShutdown(ReleaseAfterDescriptors(shard, id));
+  co_return Status();
 }
 
 Task<> AdoptAfterHolds(Shard& shard, FileId id, Orphan orphan) {
@@ -53,8 +84,11 @@ void AdoptOrphan(Shard& shard, FileId id, Orphan orphan) {
   } else {
     // That shard's connection leads to the service that has just removed the name.
     Shard& sender = shard.mount().GetNamespaceShard();
+    if (orphan.is_known_to_kernel) sender.releases().AddPending(id, orphan);
     sender.Post([&sender, id, orphan] {
-      sender.RunDetached(sender.releases().RunRelease(ReleaseOrphan(sender, id, orphan)));
+      sender.RunDetached(sender.releases().RunRelease(orphan.is_known_to_kernel
+                                                          ? ReleaseAfterCalls(sender, id)
+                                                          : ReleaseOrphan(sender, id, orphan)));
     });
   }
 }

@@ -6,7 +6,7 @@
 // the file's shard, which alone knows whether the file is open.
 namespace stripeflow::mount {
 
-// Deletes the file, or leaves that to its last close.
+// Deletes the file, or leaves that to its last close, which may be that of an O_PATH descriptor.
 void AdoptOrphan(Shard& shard, FileId id, Orphan orphan);
 // For a removal without a reply: calls AdoptOrphan if the file loses its last name soon, or
 // while it is open.

@@ -11,6 +11,7 @@
 #include "fuse/operations/handle_operations.h"
 #include "fuse/operations/job_operations.h"
 #include "fuse/operations/namespace_operations.h"
+#include "fuse/operations/orphan_operations.h"
 #include "protocol/migration_messages.h"
 
 namespace stripeflow::mount {
@@ -249,10 +250,13 @@ Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags) {
     SF_CO_RETURN_IF_ERROR(shard.files().Update(snapshot->info));
   RetryTable& retries = shard.mount().retries();
   const bool is_held = retries.HasHold(request.caller().pid, id, shard.loop().Now());
+  const std::vector<Orphan> orphans = shard.mount().GetNamespaceShard().releases().TakePending(id);
   const ScopeExit end_hold([&] {
     if (is_held) retries.EndHold(request.caller().pid, id);
+    for (const Orphan& orphan : orphans) AdoptOrphan(shard, id, orphan);
   });
-  co_return co_await Open(shard, request, id, flags, std::move(job), /*accepts_deleted=*/is_held);
+  co_return co_await Open(shard, request, id, flags, std::move(job),
+                          /*accepts_deleted=*/is_held || !orphans.empty());
 }
 
 Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode,
