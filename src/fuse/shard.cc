@@ -93,6 +93,7 @@ Task<> Shard::RunRequest(Request request, BoundOperation operation) {
   // An open repeats this, and fails if it cannot connect.
   Result<JobSettings> jobs = JobSettings();
   if (MayStartJob(*this, request)) jobs = co_await FindCallerJobs(*this, request);
+  if (MayRepeatInterruptedCall(*this, request)) co_await RecordRepetition(*this, request);
   // The operation's task is destroyed before the reply, so that it cannot act after it.
   const Status status = co_await WaitUnlessInterrupted(request, operation(request));
   if (!request.is_pending()) co_return;

@@ -94,6 +94,8 @@ inline constexpr unsigned kProbeIoctl = _IO(kIoctlType, 0xA0);
 // Tells the caller's jobs that the kernel has refused or shortened a call for RLIMIT_FSIZE. It
 // fails with EFBIG.
 inline constexpr unsigned kReportSizeLimitIoctl = _IO(kIoctlType, 0xA1);
+// The thread will repeat the rest of its last write, if that was interrupted.
+inline constexpr unsigned kAnnounceRepetitionIoctl = _IO(kIoctlType, 0xB9);
 inline constexpr unsigned kRegisterBufferIoctl = _IOWR(kIoctlType, 0xA3, BufferRegistration);
 inline constexpr unsigned kTransferIoctl = _IOWR(kIoctlType, 0xA4, TransferMessage);
 // Copies bytes that the mount has read ahead under a lease to the start of a buffer: its *window*.

@@ -16,6 +16,7 @@
 #include "preload/asynchronous_size_limit.h"
 #include "preload/descriptor.h"
 #include "preload/next_function.h"
+#include "preload/repeated_write.h"
 #include "preload/system_calls.h"
 
 // glibc exports its list of open streams, but no header declares it.
@@ -101,7 +102,9 @@ int CheckStream(FILE* stream) {
 extern "C" {
 
 ssize_t write(int descriptor, const void* data, size_t size) {
-  return CheckWriteResult(descriptor, size, SF_NEXT(write)(descriptor, data, size));
+  const ssize_t result = SF_NEXT(write)(descriptor, data, size);
+  AnnounceRepetition(__builtin_return_address(0), descriptor, size, result);
+  return CheckWriteResult(descriptor, size, result);
 }
 
 ssize_t writev(int descriptor, const iovec* buffers, int count) {

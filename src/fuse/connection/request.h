@@ -31,7 +31,9 @@ struct IoCall {
   fuse_ino_t file = 0;
   std::uint64_t handle_id = 0;  // 0 for a call with a path.
   IoCallKind kind = IoCallKind::kData;
-  bool has_dropped_writes = false;  // Buffered ones, which have returned.
+  std::optional<std::uint64_t> offset;      // Of a request that reads or writes.
+  std::optional<std::uint64_t> end_offset;  // Only of a transfer of the preload library.
+  bool has_dropped_writes = false;          // Buffered ones, which have returned.
 };
 
 // A request of the kernel. It gets exactly one reply: EIO on destruction if there was none before.

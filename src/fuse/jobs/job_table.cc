@@ -73,7 +73,7 @@ JobConnection::JobConnection(FileDescriptor socket) : socket_(std::move(socket))
   ::getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &credentials_, &size);
 }
 
-JobConnection::~JobConnection() { Send(JobMessage::CreateGoodbye(usage_)); }
+JobConnection::~JobConnection() { SendGoodbye(); }
 
 bool JobConnection::Send(JobMessage message) const {
   // A job in a user namespace cannot tell root from other users, so root sends as the job's user.
@@ -91,10 +91,25 @@ bool JobConnection::Send(JobMessage message) const {
          ::send(socket_.get(), &message, sizeof(message), MSG_NOSIGNAL) > 0;
 }
 
+void JobConnection::AddInterruptedCall(std::shared_ptr<const InterruptedCall> call) const {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(interrupted_calls_, [](const auto& other) { return other->is_repeated.load(); });
+  interrupted_calls_.push_back(std::move(call));
+}
+
+void JobConnection::SendGoodbye() const {
+  for (const auto& call : std::exchange(interrupted_calls_, {})) {
+    if (call->is_repeated) continue;
+    Send(JobMessage::Create(JobMessageType::kFailure, call->description));
+    break;  // Further ones could fill the job's queue.
+  }
+  Send(JobMessage::CreateGoodbye(usage_));
+}
+
 void JobConnection::ConfirmEnd() const {
   const std::scoped_lock lock(mutex_);
   has_ended_ = true;
-  if (pending_write_count_ == 0) Send(JobMessage::CreateGoodbye(usage_));
+  if (pending_write_count_ == 0) SendGoodbye();
 }
 
 void JobConnection::AddUsage(const JobUsage& usage) const {
@@ -118,8 +133,7 @@ PendingJobWrite::~PendingJobWrite() {
   if (!job_) return;
   if (!status_.ok()) job_->Send(JobMessage::Create(JobMessageType::kFailure, status_.message()));
   const std::scoped_lock lock(job_->mutex_);
-  if (--job_->pending_write_count_ == 0 && job_->has_ended_)
-    job_->Send(JobMessage::CreateGoodbye(job_->usage_));
+  if (--job_->pending_write_count_ == 0 && job_->has_ended_) job_->SendGoodbye();
 }
 
 JobTable::JobTable(std::string_view mount_point)
@@ -175,9 +189,29 @@ void JobTable::ForgetThreads() {
   recent_thread_ids_.clear();
 }
 
+std::shared_ptr<const InterruptedCall> JobTable::AddInterruptedCall(const JobFailure& failure) {
+  if (!failure.interrupted_call || !failure.caller || !is_proc_usable_) return nullptr;
+  const pid_t thread_id = failure.caller->pid;
+  const auto arguments = ReadCallArguments(thread_id, *failure.interrupted_call);
+  // The preload library may announce the repetition of a write.
+  const bool is_write = std::string_view(failure.interrupted_call->name) == "write";
+  if (!arguments && (!is_write || thread_id == 0)) return nullptr;
+  const std::shared_ptr<InterruptedCall> call(
+      new InterruptedCall{thread_id, *failure.interrupted_call, arguments, failure.description});
+  interrupted_calls_.Add(call);
+  return call;
+}
+
 Status JobTable::ReportFailure(const JobFailure& failure) {
   const JobMessage message = JobMessage::Create(JobMessageType::kFailure, failure.description);
-  for (const ConnectionPtr& job : failure.opener_jobs) job->Send(message);
+  const auto report = [&, call = AddInterruptedCall(failure)](const JobConnection& job) {
+    if (call) {
+      job.AddInterruptedCall(call);
+    } else {
+      job.Send(message);
+    }
+  };
+  for (const ConnectionPtr& job : failure.opener_jobs) report(*job);
   if (!failure.caller) return {};
   SF_ASSIGN_OR_RETURN(const std::vector<Ancestor> ancestors,
                       ListVisibleAncestors(failure.caller->pid));
@@ -187,7 +221,7 @@ Status JobTable::ReportFailure(const JobFailure& failure) {
   SF_ASSIGN_OR_RETURN(const JobSettings jobs,
                       ConnectToAncestors(ancestors, JobDependency::kUntilJobEnds));
   for (const ConnectionPtr& job : jobs.connections) {
-    if (!failure.opener_jobs.contains(job)) job->Send(message);
+    if (!failure.opener_jobs.contains(job)) report(*job);
   }
   return {};
 }

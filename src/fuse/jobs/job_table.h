@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "fuse/jobs/interrupted_calls.h"
 #include "fuse/jobs/usage_recorder.h"
 #include "mount_protocol/job.h"
 #include "mount_protocol/mount_table.h"
@@ -23,6 +24,8 @@ class JobConnection {
 
   // Returns false if the job has ended, or if its queue is full of earlier failures.
   bool Send(JobMessage message) const;
+  // Fails the job at its end, unless `call` has been repeated by then.
+  void AddInterruptedCall(std::shared_ptr<const InterruptedCall> call) const;
   // Sends kGoodbye once the job has no PendingJobWrite.
   void ConfirmEnd() const;
   // For kGoodbye.
@@ -36,12 +39,16 @@ class JobConnection {
  private:
   friend class PendingJobWrite;
 
+  // The caller holds `mutex_`, or is the destructor.
+  void SendGoodbye() const;
+
   FileDescriptor socket_;
   ucred credentials_{};
   mutable std::mutex mutex_;
   mutable std::size_t pending_write_count_ = 0;
   mutable bool has_ended_ = false;
   mutable JobUsage usage_;
+  mutable std::vector<std::shared_ptr<const InterruptedCall>> interrupted_calls_;
 };
 
 // Delays the end of a job until a buffered write has ended, since no close may follow it. The job
@@ -77,6 +84,7 @@ struct JobFailure {
   // Set if the caller has a descriptor for this file during the call.
   std::optional<FileIdentity> open_file;
   std::string description;
+  std::optional<IoCall> interrupted_call;  // Set if its repetition would make up for the failure.
 };
 
 // How long the end of the mount fails a job.
@@ -101,6 +109,7 @@ class JobTable {
   // Call it every second, since thread ids are reused. It also gives the jobs their usage.
   void ForgetThreads();
   UsageRecorder& usage() { return usage_; }
+  InterruptedCalls& interrupted_calls() { return interrupted_calls_; }
   // Call it before the reply, so that the job cannot end first.
   Status ReportFailure(const JobFailure& failure);
   // Fails each job that is known to use the mount, once.
@@ -119,6 +128,8 @@ class JobTable {
   Result<ConnectionPtr> ConnectToProcess(const Ancestor& process, JobDependency dependency);
   // With `is_exclusive`, the connections are new and not kept for reuse.
   Result<JobConnections> ConnectToUserJobs(uid_t uid, bool is_exclusive);
+  // Returns null unless a repetition of the call could be recognized.
+  std::shared_ptr<const InterruptedCall> AddInterruptedCall(const JobFailure& failure);
   Status ReportToUserJobs(uid_t uid, const JobFailure& failure);
   Status SendHello(const JobConnection& job) const;
   void RemoveClosedCandidates();
@@ -143,6 +154,7 @@ class JobTable {
   FileDescriptor epoll_;  // Invalid before Start.
   FileDescriptor wakeup_event_;
   UsageRecorder usage_;
+  InterruptedCalls interrupted_calls_;
   std::jthread thread_;
 };
 

@@ -71,10 +71,17 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
     fuse_reply_ioctl(raw, kShimProtocolVersion, nullptr, 0);
   } else if (is_regular && command == kTransferIoctl) {
     const auto message = ReadMessage<TransferMessage>(input, input_size);
-    const IoCall call{(message.flags & kTransferWrites) != 0 ? "write" : "read", id, file->fh};
+    const IoCall call{.name = (message.flags & kTransferWrites) != 0 ? "write" : "read",
+                      .file = id,
+                      .handle_id = file->fh,
+                      .offset = message.offset,
+                      .end_offset = message.offset + message.size};
     shard.Submit(Request(raw, call), ServeTransfer, file->fh, message);
   } else if (is_regular && command == kReportSizeLimitIoctl) {
     shard.Submit(Request(raw, IoCall{"write", id, file->fh}), ReportSizeLimit);
+  } else if (is_regular && command == kAnnounceRepetitionIoctl) {
+    shard.mount().jobs().interrupted_calls().ExpectRepetition(fuse_req_ctx(raw)->pid, file->fh);
+    fuse_reply_ioctl(raw, 0, nullptr, 0);
   } else if (is_regular && command == kFillWindowIoctl) {
     shard.Submit(Request(raw), FillWindow, file->fh, ReadMessage<WindowMessage>(input, input_size));
   } else if (is_regular && command == kRegisterBufferIoctl) {

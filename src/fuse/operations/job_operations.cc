@@ -62,6 +62,21 @@ bool MayStartJob(Shard& shard, const Request& request) {
                                     : jobs.RecordThread(thread_id);
 }
 
+bool MayRepeatInterruptedCall(Shard& shard, const Request& request) {
+  InterruptedCalls& calls = shard.mount().jobs().interrupted_calls();
+  return request.io_call() && calls.HasEqualRequest(request.caller().pid, *request.io_call());
+}
+
+Task<> RecordRepetition(Shard& shard, const Request& request) {
+  const auto read = [thread_id = request.caller().pid, call = *request.io_call()] {
+    return ReadCallArguments(thread_id, call);
+  };
+  const std::optional<CallArguments> arguments =
+      co_await RunOnExecutor(shard.loop(), shard.job_executor(), read);
+  InterruptedCalls& calls = shard.mount().jobs().interrupted_calls();
+  calls.RecordRepetition(request.caller().pid, *request.io_call(), arguments);
+}
+
 JobWait::JobWait(Shard& shard, const Request& request)
     : shard_(shard),
       thread_id_(request.io_call() ? request.caller().pid : 0),
@@ -104,6 +119,7 @@ Task<Status> ReportJobFailure(Shard& shard, Request& request, Status status) {
                                           node ? node->name : "a file", call.file,
                                           request.caller().pid));
   JobFailure failure{.opener_jobs = FindOpenerJobs(shard, call), .description = status.message()};
+  if (status.code() == EINTR && !call.has_dropped_writes) failure.interrupted_call = call;
   if (call.kind != IoCallKind::kWriteBack) failure.caller = request.caller();
   if (call.kind != IoCallKind::kClose && call.handle_id != 0) {
     failure.open_file = {shard.mount().connection().device, call.file};

@@ -10,6 +10,10 @@ Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request);
 // Whether `request` may be the first of its job, which must learn of the mount's death from now on.
 bool MayStartJob(Shard& shard, const Request& request);
 
+// If `request` may repeat a call that has failed with EINTR, await the second before it starts.
+bool MayRepeatInterruptedCall(Shard& shard, const Request& request);
+Task<> RecordRepetition(Shard& shard, const Request& request);
+
 // Counts the time until its destruction as a wait of the caller of `request`.
 class JobWait {
  public:

@@ -261,7 +261,7 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
     return;
   }
   const IoCallKind kind = call.fills_page_cache() ? ClassifyPageRead(size) : IoCallKind::kData;
-  SubmitIo(raw, {"read", id, file->fh, kind}, Read, call);
+  SubmitIo(raw, {"read", id, file->fh, kind, offset}, Read, call);
 }
 
 template <Shard::Operation<WriteCall> WriteBack>
@@ -278,7 +278,7 @@ void ServeWrite(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, of
   }
   const IoCall call = file->writepage != 0
                           ? IoCall{"write-back", id, file->fh, IoCallKind::kWriteBack}
-                          : IoCall{"write", id, file->fh};
+                          : IoCall{"write", id, file->fh, IoCallKind::kData, offset};
   SubmitIo(raw, call, file->writepage != 0 ? WriteBack : Write,
            WriteCall{.accessor = {file->fh, file->lock_owner},
                      .kernel_offset = static_cast<std::uint64_t>(offset),

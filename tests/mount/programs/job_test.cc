@@ -93,6 +93,77 @@ os.pwrite(file, bytes(1 << 20), 0)')sh",
   EXPECT_THAT(result.error_output, HasSubstr("interrupted"));
 }
 
+// Makes $CALL while the process $VICTIM is paused, and sends SIGTERM until its handler has run.
+// That resumes the process and evaluates $NEXT. Python then repeats the call, unless $NEXT exits.
+constexpr const char* kInterruptedCallScript = R"sh($RUN -- python3 -c '
+import os, signal, subprocess, sys, time
+victim, path, call, next_calls = int(sys.argv[1]), *sys.argv[2:]
+def handle_signal(*_):
+  signal.signal(signal.SIGTERM, signal.SIG_IGN)
+  sender.kill()
+  os.kill(victim, signal.SIGCONT)
+  eval(next_calls)
+signal.signal(signal.SIGTERM, handle_signal)
+file = os.open(path, os.O_RDWR | os.O_CREAT)
+data = bytes(4 << 20)
+os.pwrite(file, data, 0)
+os.kill(victim, signal.SIGSTOP)
+while any("T (stopped)" not in open(f"/proc/{victim}/task/{name}/status").read()
+          for name in os.listdir(f"/proc/{victim}/task")): pass
+time.sleep(0.1)  # The lease on the names expires.
+sender = subprocess.Popen("until grep -q request_wait /proc/$PPID/wchan; do sleep 0.05; done; "
+                          "while kill $PPID; do sleep 0.3; done", shell=True)
+eval(call)
+sender.wait()' $VICTIM "$FILE" "$CALL" "$NEXT")sh";
+
+TEST_P(JobTest, AnInterruptedCallFailsTheJobUnlessItIsRepeated) {
+  const TestMount mount(cluster(), {});
+  const auto run = [&](pid_t victim, std::string_view call, std::string_view next_calls) {
+    const CommandResult result =
+        RunScript(fmt::format("VICTIM={} FILE={} CALL='{}' NEXT='{}'; {}", victim,
+                              mount.GetPath("file"), call, next_calls, kInterruptedCallScript));
+    ::kill(victim, SIGCONT);
+    return result.exit_status;
+  };
+  const pid_t server = GetServerPid();
+  EXPECT_EQ(run(server, "os.pwrite(file, data, 0)", "0"), 0);
+  EXPECT_EQ(run(server, "os.pread(file, len(data), 0)", "0"), 0);
+  EXPECT_EQ(run(cluster().FindPid(Meta(0)).value(), "os.open(path, os.O_RDONLY)", "0"), 0);
+  EXPECT_EQ(run(server, "os.pwrite(file, data, 0)", "os.pwrite(file, data[1:], 0), os._exit(0)"),
+            kIoFailureStatus);
+  // The program may have ignored the error, and gone on to a next block with the same bytes.
+  EXPECT_EQ(run(server, "os.write(file, data)", "os.write(file, data), os._exit(0)"),
+            kIoFailureStatus);
+}
+
+TEST_P(JobTest, AWriteThatGfortranRepeatsFailsNoJobWithTheLibrary) {
+  const TestMount mount(cluster(), {});
+  const CommandResult result = RunScript(fmt::format(R"sh(
+    cd "$LOCAL"
+    cat > program.f90 << 'END'
+subroutine resume_server()
+  call kill({0}, 18)
+end subroutine
+program checkpoint
+  external resume_server
+  integer, save :: values(1000000) = 0
+  call signal(15, resume_server)
+  open(10, file='{1}', access='stream')
+  call system('kill -STOP {0}; while grep -L "T (stopped)" /proc/{0}/task/*/status | grep -q .; &
+      &do sleep 0.05; done; (until grep -q request_wait /proc/$PPID/wchan; do sleep 0.05; done; &
+      &kill $PPID) &')
+  write(10) values
+  close(10)
+end program
+END
+    gfortran -ffree-line-length-none -o program program.f90
+    $RUN -- ./program)sh",
+                                                     GetServerPid(), mount.GetPath("file")));
+  ::kill(GetServerPid(), SIGCONT);
+  EXPECT_EQ(result.exit_status, GetParam() == Interface::kPreload ? 0 : kIoFailureStatus) << result;
+  EXPECT_EQ(GetAttributes(GetPath("file")).st_size, 4'000'000);
+}
+
 // Prints the name of each of $CALLS whose job does not exit with 74, after the call has failed with
 // EIO. All jobs open their files before the process $VICTIM is killed.
 constexpr const char* kIgnoredFailureScript = R"sh(
