@@ -132,6 +132,18 @@ TEST_P(FileTimeTest, AWriteAdvancesATimeThatWasReportedBeforeTheStep) {
   EXPECT_GT(GetTimes(), before);
 }
 
+TEST_P(FileTimeTest, AWriteAdvancesATimeThatIsSlightlyAhead) {
+  const auto get_write_time = [&] { return OpenFile(0)->write_time_ns; };
+  const EngineFilePtr file = OpenFile(1);
+  SetClockOffsets(150ms);
+  SampleClock(0);
+  WriteByte(0, OpenFile(0), kWholeFile.size);
+  const std::int64_t time_ns = get_write_time();
+  SetClockOffsets(0s);
+  WriteByte(1, file, FindDistantOffset());
+  test::ExpectKnownFailure(get_write_time() > time_ns, /*failure=*/false, /*success=*/true);
+}
+
 TEST_P(FileTimeTest, AWriteAdvancesATimeThatWasReportedBeforeItsServersRestarted) {
   const EngineFilePtr file = OpenFile(1);
   WriteWithFastClocks();

@@ -96,6 +96,11 @@ class CutOffHomeTest : public testing::Test {
       scenario_.fabric().Partition(home_.host(), meta->host());
     }
   }
+  void PartitionFromPeers() {
+    for (const auto& peer : scenario_.servers()) {
+      if (peer.get() != &home_) scenario_.fabric().Partition(home_.host(), peer->host());
+    }
+  }
   Status ReadAfterDeletion(Duration delay = 2 * kHeartbeatInterval) {
     SF_EXPECT_OK(scenario_.Run(scenario_.client(1).Move("/file", kNoName, kLongTimeout)));
     scenario_.RunFor(delay);
@@ -127,10 +132,13 @@ TEST_F(CutOffHomeTest, ServesNoDeletedFileAfterAPauseOfALease) {
 }
 
 TEST_F(CutOffHomeTest, ServesNoDeletedFileAfterALeaseWithoutAPeer) {
-  for (const auto& peer : scenario_.servers()) {
-    if (peer.get() != &home_) scenario_.fabric().Partition(home_.host(), peer->host());
-  }
+  PartitionFromPeers();
   EXPECT_FALSE(ReadAfterDeletion(scenario_.config.lease_duration).ok());
+}
+
+TEST_F(CutOffHomeTest, ServesNoDeletedFileWithinALeaseWithoutAPeer) {
+  PartitionFromPeers();
+  test::ExpectKnownFailure(ReadAfterDeletion().ok(), /*failure=*/true, /*success=*/false);
 }
 
 }  // namespace
