@@ -54,7 +54,7 @@ The independent test found both with `chmod` and `chown` alone, also in 0.4.0.
 | The new owner of a directory gets `EPERM` from the first `chmod`. | The invalidation against older replies also discards the lookup's own, and the owner check sends no `getattr`. | A lookup that shows a new owner, group or sticky bit waits until the older replies have expired, at most 1.02 s, and repeats. A change through the same mount causes none, unless a concurrent lookup shows it first. | 30 of 30 → 0 of 32 |
 
 For the second, an `ESTALE` reply would also get a new lookup, but the kernel then detaches the mounts on and below that directory.
-The wait could be shorter if the mount tracked which threads have processed their replies. A second change during the wait can still give the `EPERM`.
+The wait could be shorter if the mount tracked which threads have processed their replies. A second change during the wait [gave the `EPERM` again](bugs/second-change-of-owner-gives-eperm.md).
 
 ## Counts
 

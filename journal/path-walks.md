@@ -22,7 +22,7 @@ The difficulty is to prove that a result is not from an earlier system call. No 
 | **Pass the shared cache lease on** | Chosen; `specs/mount_lease.pml`. It needs no `/proc`. A lone service now shares its lease too. |
 | Commit a `mkdir` outside the lock, between the kernel's two attempts | A concurrent `chmod` could fail the second attempt after the directory exists. Not built. |
 
-The proofs assume that a call's path keeps its way into the mount. A thread could get an earlier result if it repeats an unfinished call with the same registers after a symbolic link or mount *outside* the file system has changed, so that it enters one directory deeper.
+The first proofs assumed that a call's path keeps its way into the mount. That [was wrong](bugs/identical-call-gets-earlier-walk.md), so each use of a walk now checks the way.
 The bounds of 1 s for a thread to process a reply are those of the [directories' permissions](mount.md).
 
 ## Each change's gain

@@ -1,6 +1,6 @@
 # `run` exited with 74 after a call that the program had repeated
 
-**Found by** a model-run test of a Fortran checkpoint with signals and a killed server. **Partly open.**
+**Found by** a model-run test with gfortran. **Partly open.**
 
 **Cause.** The mount reported each `EINTR` at once.
 

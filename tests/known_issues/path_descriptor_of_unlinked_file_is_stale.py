@@ -1,4 +1,4 @@
-"""An O_PATH descriptor gives ESTALE after its own mount has unlinked the file.
+"""Before Linux 6.18, an O_PATH descriptor gives ESTALE after its own mount has unlinked the file.
 
 Control: the descriptor is opened with O_RDONLY.
 """
