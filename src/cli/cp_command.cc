@@ -104,7 +104,7 @@ class CopyCommand final : public FileCommand {
       return IsTerminationRequested() ? Status(EINTR, "interrupted by a signal") : Status();
     };
     options.rewrite_file = [&](const FileCopy& copy) { return RewriteFile(copy, options); };
-    CatchTerminationSignals();
+    CatchTerminationSignalsWithTimeout();
     return CopyPaths(sources, destination, is_recursive_, options);
   }
 

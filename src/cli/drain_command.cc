@@ -115,7 +115,7 @@ class DrainCommand final : public MonitorCommand {
       progress.Update(earlier_size + copied_size, 0);
       return IsTerminationRequested() ? MakeError(EINTR, "interrupted by a signal") : Status();
     };
-    CatchTerminationSignals();
+    CatchTerminationSignalsWithTimeout();
     for (int pass = 0; pass < kMaxPassCount && !files_.empty(); ++pass) {
       for (const ListedFile& file : files_) {
         SF_RETURN_IF_ERROR(show_progress(0));

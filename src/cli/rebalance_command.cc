@@ -49,7 +49,8 @@ class RebalanceCommand final : public MonitorCommand {
       if (!IsTerminationRequested()) return Status();
       return MakeError(EINTR, "interrupted by a signal; repeat the command to resume");
     };
-    CatchTerminationSignals();
+    options.on_cancellation = StartExitTimer;
+    CatchTerminationSignalsWithTimeout();
     return Rebalance(monitor, options, report);
   }
 

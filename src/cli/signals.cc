@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -9,7 +10,17 @@
 namespace stripeflow {
 namespace {
 
+constexpr unsigned kCleanupTimeoutSeconds = 10;
+
 std::atomic<bool> is_termination_requested = false;
+std::atomic<bool> starts_exit_timer = false;
+
+void ExitWithoutCleanup(int /*signal*/) {
+  constexpr std::string_view kMessage =
+      "stripeflow: stopped before its calls had ended; a file named .stripeflow-* may be left\n";
+  std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  ::_exit(1);
+}
 
 }  // namespace
 
@@ -42,12 +53,26 @@ TerminationHandler::~TerminationHandler() { loop_.Unwatch(signals_.get(), watch_
 
 void CatchTerminationSignals(bool exits_on_repeat) {
   struct sigaction action {};
-  action.sa_handler = [](int /*signal*/) { is_termination_requested = true; };
+  action.sa_handler = [](int /*signal*/) {
+    is_termination_requested = true;
+    if (starts_exit_timer) StartExitTimer();
+  };
   action.sa_flags = SA_RESTART | (exits_on_repeat ? SA_RESETHAND : 0);
   ::sigaction(SIGTERM, &action, nullptr);
   ::sigaction(SIGINT, &action, nullptr);
 }
 
 bool IsTerminationRequested() { return is_termination_requested; }
+
+void StartExitTimer() {
+  std::signal(SIGALRM, ExitWithoutCleanup);
+  if (const unsigned remaining_seconds = ::alarm(kCleanupTimeoutSeconds))
+    ::alarm(remaining_seconds);
+}
+
+void CatchTerminationSignalsWithTimeout() {
+  starts_exit_timer = true;
+  CatchTerminationSignals();
+}
 
 }  // namespace stripeflow

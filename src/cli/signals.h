@@ -30,4 +30,10 @@ class TerminationHandler {
 void CatchTerminationSignals(bool exits_on_repeat = true);
 bool IsTerminationRequested();
 
+// For a command that may be killed at any step, and whose calls can wait for a silent server. This
+// ends the process with status 1 some seconds later, if its cleanup has not ended it by then.
+void StartExitTimer();
+// Like CatchTerminationSignals, but the first signal also calls StartExitTimer.
+void CatchTerminationSignalsWithTimeout();
+
 }  // namespace stripeflow

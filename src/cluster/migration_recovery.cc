@@ -18,13 +18,14 @@ constexpr Duration kPollInterval = 200ms;
 // Returns the revision of the last truncate of `file` on the storage servers, or ESTALE if they
 // have deleted it.
 Result<Revision> FetchTruncateRevision(ClusterMonitor& monitor, const ClusterView& view,
-                                       const ListedFile& file) {
-  Status error;
+                                       const MigrationSurvey& survey, const ListedFile& file) {
+  Status error = survey.error;
   std::optional<Revision> revision;
   for (const ServerId id : file.layout.servers) {
     const ServerInfo* server = view.FindServer(id);
     // A server is removed only after all its files.
     if (server == nullptr) return MakeError(ESTALE, "server={} was removed", id);
+    if (survey.absent_servers.contains(id)) continue;
     const Result<SizeReply> reply = monitor.loop().RunTask(
         CallWithRetries(monitor, *server, SizeRequest{file.id}, kListTimeout));
     if (reply.status().code() == ESTALE) return reply.status();
@@ -44,7 +45,7 @@ Result<bool> HasPermanentName(ClusterMonitor& monitor, FileId id) {
 
 Result<bool> IsDetached(ClusterMonitor& monitor, const ClusterView& view,
                         const MigrationSurvey& survey, const ListedFile& original, FileId copy) {
-  const Result<Revision> truncate_revision = FetchTruncateRevision(monitor, view, original);
+  const Result<Revision> truncate_revision = FetchTruncateRevision(monitor, view, survey, original);
   SF_RETURN_IF_ERROR(IgnoreError(truncate_revision.status(), ESTALE));
   if (truncate_revision.ok()) {
     // etcd may have been lost before any server applied the deletion. The copy has all contents of
@@ -181,7 +182,7 @@ Result<MigrationSurvey> SurveyMigrations(ClusterMonitor& monitor) {
         server.is_live
             ? CallPagesOnServers<ListMigrationsRequest>(monitor, {server}, add_page, kListTimeout)
             : MakeError(EHOSTDOWN, "server={} is not running", server.id);
-    if (status.ok()) survey.listed_servers.insert(server.id);
+    (status.ok() ? survey.listed_servers : survey.absent_servers).insert(server.id);
     if (survey.error.ok()) survey.error = status;
   }
   return survey;
@@ -246,7 +247,7 @@ Status AbortMigrations(ClusterMonitor& monitor, const MigrationSurvey& survey) {
   Status error;
   for (const auto& [id, state] : survey.files) {
     if (!state.IsSealed()) continue;
-    const Status status = UnsealFile(monitor, id, state.GetSealSequence());
+    const Status status = UnsealFile(monitor, id, state.GetSealSequence(), survey.absent_servers);
     if (error.ok()) error = status.WithContext(fmt::format("cannot unseal file={}", id));
   }
   return error;

@@ -12,7 +12,8 @@ namespace stripeflow {
 struct MigrationSurvey {
   std::map<FileId, MigrationState> files;
   std::set<ServerId> listed_servers;
-  Status error;  // Of the first server that has a disk and could not be listed.
+  std::set<ServerId> absent_servers;  // Those that have a disk and could not be listed.
+  Status error;                       // Of the first of those.
 };
 
 // A copy whose replacement of `original` was undone by a restore of etcd. It has the only data.

@@ -77,11 +77,20 @@ Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const FileInfo& 
   }
 }
 
-Status UnsealFile(ClusterMonitor& monitor, FileId id, std::uint64_t seal_sequence) {
-  const Result<FileInfo> file = FenceMigration(monitor, id, seal_sequence);
+Status UnsealFile(ClusterMonitor& monitor, FileId id, std::uint64_t seal_sequence,
+                  const std::set<ServerId>& absent_servers) {
+  Result<FileInfo> file = FenceMigration(monitor, id, seal_sequence);
   if (!file.ok()) return IgnoreError(file.status(), ESTALE);
   const MigrationState update(seal_sequence + 1);
-  return IgnoreError(UpdateMigration(monitor, *file, update).status(), ESTALE);
+  Status error;
+  std::erase_if(file->layout.servers, [&](ServerId server) {
+    if (!absent_servers.contains(server)) return false;
+    error =
+        MakeError(EHOSTDOWN, "server={} does not answer; repeat the command once it does", server);
+    return true;
+  });
+  SF_RETURN_IF_ERROR(IgnoreError(UpdateMigration(monitor, *file, update).status(), ESTALE));
+  return error;
 }
 
 Status RemoveCopy(ClusterMonitor& monitor, FileId id) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/cluster_monitor.h"
 #include "protocol/migration_messages.h"
 
@@ -23,8 +25,9 @@ Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const FileInfo& 
                                        bool yields_to_writes = false);
 
 // Ends the seal `seal_sequence`, after it has made sure that its migration cannot replace the file.
-// Succeeds if the file is deleted.
-Status UnsealFile(ClusterMonitor& monitor, FileId id, std::uint64_t seal_sequence);
+// Succeeds if the file is deleted. It fails for the `absent_servers` without waiting for them.
+Status UnsealFile(ClusterMonitor& monitor, FileId id, std::uint64_t seal_sequence,
+                  const std::set<ServerId>& absent_servers = {});
 
 // Removes the file `id` if it exists and has the temporary name of a copy.
 Status RemoveCopy(ClusterMonitor& monitor, FileId id);

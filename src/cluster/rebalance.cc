@@ -188,6 +188,7 @@ class Rebalancer {
     if (!status.ok()) {
       next_index = files.size();
       mover_.CancelMoves();
+      options_.on_cancellation();
     }
     SF_RETURN_IF_ERROR(workers.get());
     for (std::size_t index = 0; index < files.size(); ++index)

@@ -17,6 +17,8 @@ struct RebalanceOptions {
   bool forgets_silent_mounts = false;
   // Runs at least twice a second. `total_size` is 0 while it is unknown. An error ends the work.
   std::function<Status(std::uint64_t copied_size, std::uint64_t total_size)> on_progress;
+  // Called when it cancels its copies. It then waits for their calls, which a server can delay.
+  std::function<void()> on_cancellation = [] {};
 };
 
 struct RebalanceReport {

@@ -84,6 +84,47 @@ TEST_F(RebalanceTest, APausedMountBlocksItAndAKilledOneDoesNot) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "contents");
 }
 
+// The parameter is whether --cancel ends the rebalance, instead of a signal.
+class StalledRebalanceTest : public ::testing::TestWithParam<bool> {};
+
+TEST_P(StalledRebalanceTest, EndsBesideAPausedServerAndLeavesEveryFileWritable) {
+  constexpr int kFileCount = 4;
+  const TestCluster cluster({"--servers", "2", "--capacity", "512MiB", "--failover", "off"});
+  const Client client = cluster.Connect({.timeout = 2min});
+  const ByteVector data = GenerateBytes(32 * kMiB, 1);
+  std::vector<File> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    files.push_back(
+        GetValue(client.Open(fmt::format("/{}", index), {.can_write = true, .creates = true})));
+    ASSERT_TRUE(IsOk(files.back().Write(0, data)));
+  }
+  cluster.Up({"--servers", "3", "--capacity", "512MiB"});
+  const std::unique_ptr<Subprocess> rebalance = cluster.Spawn({"rebalance"});
+  while (rebalance->IsRunning() && GetValue(client.ListDirectory("/")).size() == kFileCount) {
+  }
+  cluster.Pause(Server(1));
+  // Its calls would wait for 10 minutes, and that of --cancel for one minute for each file.
+  if (GetParam()) {
+    EXPECT_LE(cluster.Spawn({"rebalance", "--cancel"})->Wait(100s).exit_status, 1);
+  } else if (rebalance->IsRunning()) {
+    rebalance->SendSignal(SIGINT);
+  }
+  EXPECT_LE(rebalance->Wait(100s).exit_status, 1);
+
+  cluster.Resume(Server(1));
+  cluster.WaitUntilHealthy();
+  ByteVector contents(data.size());
+  for (const File& file : files) {
+    EXPECT_TRUE(IsOk(file.Write(0, ByteView(data).first(4 * kMiB))));
+    EXPECT_EQ(GetValue(file.Read(0, contents)), data.size());
+    EXPECT_TRUE(contents == data);
+  }
+  EXPECT_TRUE(IsOk(cluster.Run({"rebalance", "--cancel"})));
+  EXPECT_EQ(GetValue(client.ListDirectory("/")).size(), kFileCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsCancelled, StalledRebalanceTest, ::testing::Bool());
+
 TEST_F(RebalanceTest, AnOpenOrAWriteAbortsAMoveAndTheLibraryFollowsOne) {
   const File handle =
       GetValue(cluster().Connect().Open("/file", {.can_write = true, .creates = true}));
