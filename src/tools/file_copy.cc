@@ -173,6 +173,10 @@ class ReplacementFile {
       const int error = metadata.status().code();
       if ((error == ENOENT || error == ESTALE) && count < kMaxCreationCount) continue;
       SF_ASSIGN_OR_RETURN(metadata_, std::move(metadata));
+      // That attribute describes the data that the copy replaces.
+      std::erase_if(metadata_->attributes, [](const ExtendedAttribute& attribute) {
+        return attribute.name == kFailedWriteAttributeName;
+      });
       replaced_owner_ = {.uid = existing->uid, .gid = existing->gid};
       return true;
     }

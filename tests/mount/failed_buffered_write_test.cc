@@ -74,6 +74,15 @@ TEST_F(FailedBufferedWriteTest, AnEarlierTruncateOfAnotherRankDoesNotHideTheFail
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
 }
 
+TEST_F(FailedBufferedWriteTest, ACopyReplacesTheFileWithoutItsMark) {
+  ASSERT_EQ(GetErrno(::close(StartFailingWrite().Release())), ENOSPC);
+  ASSERT_EQ(::unlink(GetPath("filler").c_str()), 0);
+  const std::string source = cluster().GetScratchPath("empty");
+  WriteWholeFile(source, "");
+  ASSERT_TRUE(IsOk(cluster().Run({"cp", source, "sf:/partial"})));
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), 0);
+}
+
 TEST_F(FailedBufferedWriteTest, TheDirectoryOfTheFileGetsNoNewName) {
   FillDisks();
   ASSERT_EQ(::mkdir(GetPath("next").c_str(), 0755), 0);

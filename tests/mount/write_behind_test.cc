@@ -4,6 +4,7 @@
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
+#include "mount/support/ring.h"
 
 namespace stripeflow::test {
 namespace {
@@ -26,6 +27,26 @@ class PausedParityTest : public WriteBehindFixture {
   FileDescriptor file_;
   ProcessName parity_server_;
 };
+
+class RegisteredFileTest : public WriteBehindFixture {
+ protected:
+  // With async I/O, these writes are refused.
+  Arguments GetMountArguments() const override { return {"--write-behind", "--no-async-io"}; }
+};
+
+// The kernel sends no flush request when io_uring drops such a file.
+TEST_F(RegisteredFileTest, AWriteOfIoUringIsNotBuffered) {
+  Ring ring;
+  if (!ring.is_valid()) GTEST_SKIP() << "io_uring is not available";
+  ASSERT_TRUE(ring.RegisterFile(OpenFile(GetPath("file"))));
+  io_uring_sqe entry = MakeRingEntry(IORING_OP_WRITE, 0, 0, std::string_view("data"));
+  entry.flags = IOSQE_FIXED_FILE;
+  const long result = ring.RunEntry(entry);
+  if (result == -EIO) GTEST_SKIP() << "on this kernel, an io_uring write needs O_DIRECT";
+  ASSERT_EQ(result, 4);
+  first_mount().Kill();
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "data");
+}
 
 TEST_F(PausedParityTest, AReadDoesNotWaitForBufferedWrites) {
   ASSERT_EQ(ReadAt(file_, 0, 10), "0123456789");

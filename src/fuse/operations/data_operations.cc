@@ -7,6 +7,7 @@
 #include "fuse/callers/call_restart.h"
 #include "fuse/callers/caller_intent.h"
 #include "fuse/data/write_routing.h"
+#include "fuse/io_uring/worker_threads.h"
 #include "fuse/mount.h"
 #include "fuse/operations/append_operation.h"
 #include "fuse/operations/page_operations.h"
@@ -19,10 +20,12 @@
 namespace stripeflow::mount {
 namespace {
 
-bool MayBuffer(const Handle& handle, const WriteCall& call) {
-  // The request of a copy lacks the descriptor's flags.
+bool MayBuffer(const Handle& handle, const Request& request, const WriteCall& call) {
+  // The request of a copy lacks the descriptor's flags. io_uring closes a registered file without
+  // a flush request, and only its workers write without O_DIRECT.
   return handle.job.uses_write_behind && !call.is_copy && !call.may_be_append &&
-         (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0;
+         (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0 &&
+         !MayBeRingWorker(request.caller().pid);
 }
 
 // Returns the session that holds the locks of `accessor`, or 0. Fails if they are lost.
@@ -65,7 +68,7 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
   if (call.clears_privileges && MayHavePrivilegeBits(node))
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
   co_await node.WriteBackStores({call.offset, call.data.size()});
-  if (MayBuffer(handle, call)) {
+  if (MayBuffer(handle, request, call)) {
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
     SF_CO_ASSIGN_OR_RETURN(
         const bool is_buffered,
@@ -272,7 +275,7 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
     if (call.ticket) std::exchange(call.ticket, nullptr)->SetResult({});
   }
   co_await StageCall(shard, request, *handle.node, call,
-                     !call.MayBeAppend() && !call.ring_guard && !MayBuffer(handle, call));
+                     !call.MayBeAppend() && !call.ring_guard && !MayBuffer(handle, request, call));
   if (call.overlap_entry) {
     const Status status = co_await call.overlap_entry->WaitForPredecessors(
         shard.loop(), {call.offset, call.data.size()}, shard.link().GetDeadline());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/run_on_executor.h"
+#include "base/task_group.h"
 #include "client/extent_list.h"
 #include "client/write/failed_write.h"
 #include "fuse/pages/page_extents.h"
@@ -15,6 +16,19 @@ namespace {
 constexpr std::size_t kMaxUpdateSize = 256 * kKiB;
 constexpr std::size_t kMaxUpdateCount = 16;  // For each change.
 constexpr Duration kDelayInterval = kNoticeTimeout / 5;
+// Two hosts could wait for each other, if both changed more than the header without a lock.
+constexpr Duration kPublicationTimeout = 10s;
+
+// The bytes between the header and this offset are changed under locks, by readers too.
+constexpr std::uint64_t kWalIndexBodyOffset = 136;
+
+// Returns the size of the first bytes whose stores other hosts may see only after all earlier ones.
+// A reader of SQLite's WAL index takes no lock that excludes the writer, and trusts the entries
+// that the two copies of the header announce (journal/bugs/sqlite-reads-half-written-index.md).
+std::size_t GetOrderedHeaderSize(const FileNode& node) {
+  constexpr std::size_t kWalIndexHeaderSize = 96;
+  return node.name.ends_with("-shm") ? kWalIndexHeaderSize : 0;
+}
 
 }  // namespace
 
@@ -94,11 +108,64 @@ void MappedPages::Clear() {
 Task<Status> MappedPages::WriteBack(KernelPages::Transfer& transfer, ByteView data) {
   has_stores_ = true;
   RecordPageLoss();
-  return WritePages(transfer, data);
+  const std::size_t header_size = GetOrderedHeaderSize(node_);
+  // No program can store to the header before the reply.
+  if (transfer.extent.offset < header_size) {
+    const Status status = co_await PublishStoresBehindHeader(header_size);
+    if (!status.ok()) {
+      node_.page_copies.RecordFailedWrite(node_.page_copies.FindChanges(0, data));
+      co_return status;
+    }
+  }
+  co_return co_await WritePages(transfer, data, /*skipped_size=*/0);
 }
 
-Task<Status> MappedPages::WritePages(KernelPages::Transfer& transfer,
-                                     std::optional<ByteView> data) {
+Task<Status> MappedPages::PublishStoresBehindHeader(std::size_t header_size) {
+  const Extent file{0, node_.backing.kernel_size().size()};
+  std::vector<Extent> parts;
+  const std::vector<std::uint64_t> offsets = node_.page_copies.ListPages(file);
+  const Extent extent{0, offsets.empty() ? 0 : offsets.back() + kPageSize};
+  const std::optional<PageMap> pages = co_await ReadKernelPages(extent);
+  if (!pages) co_return MakeError(EIO, "cannot read the mapped pages of file={}", node_.id);
+  for (const auto& [offset, bytes] : *pages) {
+    const std::vector<WriteExtent> changes = node_.page_copies.FindChanges(offset, bytes);
+    if (changes.empty() || client::GetEnd(changes.back()) <= kWalIndexBodyOffset) continue;
+    if (parts.empty() || parts.back().end() != offset || parts.back().size >= kMaxUpdateSize)
+      parts.push_back({offset, 0});
+    parts.back().size += kPageSize;
+  }
+  for (const Extent part : parts) {
+    const Status status = co_await WriteKernelPages(part, header_size);
+    if (status.ok()) continue;
+    // The kernel may have written a page back and dropped it meanwhile.
+    const std::optional<PageMap> kept_pages = co_await ReadKernelPages(part);
+    if (!kept_pages || kept_pages->size() * kPageSize == part.size) co_return status;
+    co_return co_await PublishStoresBehindHeader(header_size);
+  }
+  const std::uint64_t write_count = body_write_count_;
+  if (write_count == published_body_write_count_) co_return Status();
+  const auto wait_for_watchers = [&]() -> Task<bool> {
+    co_await link_.engine().WaitForWatchers(node_.id);
+    co_return true;
+  };
+  RunningTask<bool> wait(link_.loop(), wait_for_watchers());
+  std::ignore = co_await wait.WaitUntil(link_.loop().Now() + kPublicationTimeout);
+  published_body_write_count_ = std::max(published_body_write_count_, write_count);
+  co_return Status();
+}
+
+Task<Status> MappedPages::WriteKernelPages(Extent extent, std::size_t skipped_size) {
+  const auto transfer = std::make_shared<KernelPages::Transfer>(KernelPages::Transfer{extent});
+  const auto end_transfer = node_.pages.BeginTransfer(transfer);
+  const Status status = co_await WritePages(*transfer, std::nullopt, skipped_size);
+  // The kernel does not know of this write, so it may have dropped a page meanwhile.
+  for (const KernelPages::TransferPtr& other : node_.pages.ListTransfers(extent))
+    other->is_outdated |= node_.pages.IsBackingRead(*other);
+  co_return status;
+}
+
+Task<Status> MappedPages::WritePages(KernelPages::Transfer& transfer, std::optional<ByteView> data,
+                                     std::size_t skipped_size) {
   const Extent extent = transfer.extent;
   PageCopies& copies = node_.page_copies;
   const RangeLock::Guard guard = co_await copy_lock_.Acquire(RoundToPages(extent));
@@ -116,11 +183,18 @@ Task<Status> MappedPages::WritePages(KernelPages::Transfer& transfer,
   }
   const WriteExtent pages{extent.offset, *data};
   SF_CO_RETURN_IF_ERROR(co_await RecreateCopies(pages));
+  if (extent.offset == 0 && skipped_size != 0) {
+    const std::optional<ByteVector> header =
+        copies.GetBytes({0, std::min(skipped_size, kernel_bytes.size())});
+    if (header) std::ranges::copy(*header, kernel_bytes.begin());
+  }
   fence_.RecordChange(extent);
   const Status status = co_await WriteChanges(link_, node_, pages, transfer);
   const std::vector<WriteExtent> changes = copies.FindChanges(pages.offset, pages.data);
   if (status.ok()) {
     copies.RecordWrite(changes);
+    if (!changes.empty() && client::GetEnd(changes.back()) > kWalIndexBodyOffset)
+      ++body_write_count_;
     copied_end_ = std::max(copied_end_, pages.offset + pages.data.size());
     fence_.RecordWriteBack({pages.offset, pages.data.size()});
   } else {
@@ -211,7 +285,7 @@ Task<> MappedPages::WaitForDeferredStores(Extent extent) {
 Task<> MappedPages::SecureStores() {
   co_await WaitForDeferredStores({});
   co_await fence_.WaitUntilFenced();
-  if (unchecked_read_count_ && *unchecked_read_count_ != CountUncheckedReads()) {
+  if (unchecked_read_count_ && *unchecked_read_count_ != CountUncheckedReads(node_.id)) {
     unchecked_read_count_.reset();
     node_.RecordStoreFailure(MakeError(EIO,
                                        "a mapping of file={} has lost its pages, and the mount "
@@ -351,15 +425,12 @@ Task<MappedPages::Outcome> MappedPages::TryUpdate(Extent extent) {
 
 Task<> MappedPages::WriteDeferredPages(PageUpdate& update) {
   const std::vector<std::uint64_t> offsets = update.ListDeferredPages();
+  // Only the bytes of `update` are deferred. A later store to the header has made its page dirty.
+  const std::size_t header_size = GetOrderedHeaderSize(node_);
+  const std::size_t skipped_size = update.changes().front().offset >= header_size ? header_size : 0;
   for (const std::uint64_t offset : offsets) {
-    const auto transfer =
-        std::make_shared<KernelPages::Transfer>(KernelPages::Transfer{{offset, kPageSize}});
-    const auto end_transfer = node_.pages.BeginTransfer(transfer);
-    const Status status = co_await WritePages(*transfer, std::nullopt);
+    const Status status = co_await WriteKernelPages({offset, kPageSize}, skipped_size);
     if (!status.ok()) node_.RecordStoreFailure(status);
-    // The kernel does not know of this write, so it may have dropped the page meanwhile.
-    for (const KernelPages::TransferPtr& other : node_.pages.ListTransfers(transfer->extent))
-      other->is_outdated |= node_.pages.IsBackingRead(*other);
   }
 }
 
@@ -473,7 +544,7 @@ void MappedPages::RecordPageLoss() {
   if (loss_count_ == 0 || !has_stores_ || loss_) return;
   loss_.emplace();
   if (!loss_registration_ && registry_ != nullptr) loss_registration_ = registry_->RegisterLoss();
-  if (!unchecked_read_count_) unchecked_read_count_ = CountUncheckedReads();
+  if (!unchecked_read_count_) unchecked_read_count_ = CountUncheckedReads(node_.id);
 }
 
 }  // namespace stripeflow::mount

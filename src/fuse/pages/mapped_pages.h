@@ -77,8 +77,14 @@ class MappedPages final : public KernelPages::Updater {
   Task<> UpdateAfterFence(Extent extent);
   Task<> CompleteExtensions();
 
-  // Without `data`, it takes the bytes from the kernel.
-  Task<Status> WritePages(KernelPages::Transfer& transfer, std::optional<ByteView> data);
+  // Without `data`, it takes the bytes from the kernel. It leaves out the stores to the file's
+  // first `skipped_size` bytes, which the kernel must write back later.
+  Task<Status> WritePages(KernelPages::Transfer& transfer, std::optional<ByteView> data,
+                          std::size_t skipped_size);
+  // The same without a request of the kernel.
+  Task<Status> WriteKernelPages(Extent extent, std::size_t skipped_size);
+  // Writes all stores behind the first `header_size` bytes, and waits until other hosts show them.
+  Task<Status> PublishStoresBehindHeader(std::size_t header_size);
   Task<Result<ByteVector>> ReadKernelBytes(Extent extent);
   // Returns the bytes that the page at `offset` had when the kernel dropped it.
   Result<ByteVector> RecreateDroppedPage(std::uint64_t offset);
@@ -95,6 +101,9 @@ class MappedPages final : public KernelPages::Updater {
   MappingRegistry::Registration loss_registration_;
   bool has_front_pages_ = false;
   bool has_stores_ = false;
+  // Of the writes that have changed bytes behind the header, and of those that other hosts show.
+  std::uint64_t body_write_count_ = 0;
+  std::uint64_t published_body_write_count_ = 0;
   std::uint64_t copied_end_ = 0;          // The last page's copy has only zeros from here on.
   Extent extension_;                      // Cached pages may lack these bytes.
   std::size_t loss_count_ = 0;            // Of the results of BeginPageLoss.

@@ -24,6 +24,7 @@ constexpr std::size_t kTableSize = 4096;
 struct FileDrops {
   std::atomic<std::size_t> active_count = 0;
   std::atomic<std::uint64_t> last_ended_count = 0;  // `ended_count` after its latest drop.
+  std::atomic<std::uint64_t> unchecked_read_count = 0;
 };
 
 struct Suspension {
@@ -81,7 +82,11 @@ bool HasPageLossSince(std::uint64_t earlier_count) { return begun_loss_count != 
 
 void RecordUncheckedRead() { ++unchecked_read_count; }
 
-std::uint64_t CountUncheckedReads() { return unchecked_read_count; }
+void RecordUncheckedRead(FileId file) { ++file_drops[file % kTableSize].unchecked_read_count; }
+
+std::uint64_t CountUncheckedReads(FileId file) {
+  return unchecked_read_count + file_drops[file % kTableSize].unchecked_read_count;
+}
 
 bool RunPageDrop(FileId file, const std::function<bool()>& discard) {
   const auto deadline = SteadyClock::now() + kMaxSuspensionTime;

@@ -28,7 +28,10 @@ std::uint64_t CountEndedPageLosses();
 bool HasPageLossSince(std::uint64_t earlier_count);
 // For a read that may have pinned its pages before a drop, and whose destination is unknown.
 void RecordUncheckedRead();
-std::uint64_t CountUncheckedReads();
+// The same, if that destination can be in a mapping of `file`, and of no file without such a call.
+void RecordUncheckedRead(FileId file);
+// Of those that may have filled a mapping of `file`.
+std::uint64_t CountUncheckedReads(FileId file);
 
 // Runs `discard`, which drops pages of a writable mapping of `file`, and returns its result. It
 // blocks.

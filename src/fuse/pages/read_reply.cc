@@ -203,14 +203,15 @@ Task<Status> StoreInMappings(Shard& shard, Request& request, const Destination& 
 
 // For a read whose destination is unknown. It may have pinned pages before a loss that ended before
 // its request arrived, which the next msync of those pages reports.
-Status AcceptUncheckedRead(pid_t thread_id, bool has_page_loss) {
+Status AcceptUncheckedRead(pid_t thread_id, const SharedMappings& mappings, bool has_page_loss) {
   if (has_page_loss) {
     return MakeError(EIO,
                      "a shared mapping has lost its pages, and the mount cannot tell whether the "
                      "read of pid={} fills them",
                      thread_id);
   }
-  RecordUncheckedRead();
+  if (!mappings.is_known) RecordUncheckedRead();
+  for (const FileId file : mappings.files) RecordUncheckedRead(file);
   return {};
 }
 
@@ -243,7 +244,7 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   };
   if (!mappings.is_known) {
     if (!has_page_loss() && ReplyUnlessPagesDropped(thread_id, send_data)) co_return Status();
-    SF_CO_RETURN_IF_ERROR(AcceptUncheckedRead(thread_id, has_page_loss()));
+    SF_CO_RETURN_IF_ERROR(AcceptUncheckedRead(thread_id, mappings, has_page_loss()));
   }
   if (mappings.address_ranges.empty()) {
     reply();
@@ -261,7 +262,7 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   if (destination.candidate_count == 0 && !call.may_read_into_kernel &&
       (mappings.has_other_loss || call.kind == CallKind::kUnreadable)) {
     SF_CO_RETURN_IF_ERROR(
-        AcceptUncheckedRead(thread_id, mappings.has_other_loss || has_page_loss()));
+        AcceptUncheckedRead(thread_id, mappings, mappings.has_other_loss || has_page_loss()));
   }
   if (MayBeRingReadIntoMapping(call, destination, has_page_loss())) {
     if (ReplyUnlessPagesDropped(thread_id, destination.mappings.files, reply)) co_return Status();

@@ -77,7 +77,9 @@ Task<Result<bool>> SetUserAttribute(Operation& operation,
     SF_CO_ASSIGN_OR_RETURN(has_cleared_intents, co_await ClearWriteIntents(operation, file));
   }
   if (!has_cleared_intents) SF_CO_RETURN_IF_ERROR(status);
-  if (MeasureSize(attributes) > MeasureSize(previous)) {
+  // A mount must be able to mark a file for as long as renames work.
+  const bool is_failure_mark = request.name == kFailedWriteAttributeName && !request.caller;
+  if (!is_failure_mark && MeasureSize(attributes) > MeasureSize(previous)) {
     SF_CO_RETURN_IF_ERROR(
         space.CheckFreeSpace(WriteClass::kCreation, request.caller ? request.caller->uid : 0));
   }

@@ -174,7 +174,8 @@ Task<Result<bool>> AdmitAdditions(SpaceLimiter& space, Operation& operation,
   if (request.sequence <= session.value.last_lock_sequence) co_return false;
   session.value.last_lock_sequence = request.sequence;
   operation.Write(key, session.value);
-  co_return space.CheckFreeSpace(WriteClass::kCreation).ok();
+  // They are stored for as long as renames work.
+  co_return space.CheckFreeSpace(WriteClass::kChange).ok();
 }
 
 // Deletes each key of `page` for which the key that `get_required_key` returns is missing. Neither

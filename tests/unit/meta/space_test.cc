@@ -1,4 +1,5 @@
 #include "meta_client/meta_session.h"
+#include "protocol/write_intent_messages.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -77,6 +78,20 @@ TEST_P(CreateLimitTest, CreatesStopAtHalfTheQuotaAndResumeAfterDeletions) {
 INSTANTIATE_TEST_SUITE_P(Types, CreateLimitTest,
                          testing::Values(FileType::kRegular, FileType::kDirectory,
                                          FileType::kSymlink));
+
+using WriteIntentSpaceTest = MetadataSpaceTest;
+
+TEST_F(WriteIntentSpaceTest, AFileCanBeMarkedWhileRenamesWork) {
+  const FileId file = Create("/partial")->id;
+  for (int index = 0; Create(fmt::format("/{:0200}", index)).ok();) ++index;
+  const SessionId session = 7;
+  ASSERT_EQ(GetCode(OpenSessionRequest{.session = session}), 0);
+  const UpdateWriteIntentsRequest addition{session, /*sequence=*/1, {{.file = file, .id = 5}}};
+  EXPECT_EQ(Call(addition)->existing_ids.size(), 1);
+  const SetExtendedAttributeRequest mark{
+      .file = file, .name = std::string(kFailedWriteAttributeName), .value = "cause"};
+  EXPECT_TRUE(RunTask(client_->meta.SetExtendedAttribute(mark, GetDeadline())).ok());
+}
 
 TEST_F(MetadataSpaceTest, OutcomesOfFailedCallsDoNotFillIt) {
   const std::string path = "/missing/" + std::string(kMaxNameSize, 'n');
