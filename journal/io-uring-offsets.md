@@ -38,6 +38,9 @@ an older entry has exactly that file offset and size, or while its descriptor is
 - Without the flag, ext4 advances it, so the mount needs a proof. A read has one. A write never has: a worker makes it after up to 127 repeated attempts, and its first offset is usually the file offset, 0.
   So these writes get `EIO`. They took 30 ms each before, which the table below shows.
 
+`tests/known_issues/io_uring_write_passes_as_older_entry.py` shows the first case: three acknowledged writes left only the last. Its requests, and all that `/proc` shows, equal those of a program
+that rewrites offset 0 with linked entries. So a refusal would fail each program that links the write of its first block to other calls, to protect one that loses the same data on ext4. That was not built.
+
 Tests: `GuardedRingTest.AnOlderEntryAdmitsNoCallWithoutODirect`, and `DirectRingTest.AWriteAtTheFileOffsetFailsIfAWorkerStartsItAfterALink` for a write that no poll precedes, which the guard had not seen at all.
 
 ## Continuations

@@ -32,4 +32,4 @@ A rename waits up to 2 s beside a living writer, and about 12 s after a death.
 - If another host empties the file between two buffered writes of a mount that does not learn of it and then dies, the intent is gone. That truncate has already cut the first write.
 - If the file or an ancestor moves to another parent while it has an intent, the index keeps the old path. The file itself is still refused.
 
-**Test.** `KilledMountTest`, `CutOffWriterTest`, `FailedBufferedWriteTest.TheDirectoryOfTheFileGetsNoNewName` and `WriteIntentTest`.
+**Test.** `KilledMountTest`, `CutOffWriterTest`, `FailedBufferedWriteTest.TheDirectoryOfTheFileGetsNoNewName` and `WriteIntentTest`. `tests/known_issues/moved_file_of_killed_mount_is_published.py` expects the last failure.

@@ -7,3 +7,15 @@
 **Why it is not fixed.** `fuse_sync_fs` sends `FUSE_SYNCFS` only for virtiofs and, from Linux 6.18 on, for `fuseblk`. `sync_file_range` has no file system operation at all.
 The flag `FUSE_HAS_SYNCFS` (bit 43 of `FUSE_INIT`) lets a privileged mount ask for the request. Linux 7.3 does not offer it, so a fix could not be tested. With it, the mount should drain every buffer and write every backing file back.
 Interposing the calls in the preload library would make programs behave differently under `run` (I23).
+
+A second reading of Linux 6.12 found no other request that these calls wait for. The kernel of the tests offers FUSE 7.46, without bit 43.
+
+| Option, not built | Why not |
+|---|---|
+| Keep an inode dirty, so that `syncfs` sends `FUSE_SETATTR` through `fuse_write_inode` | The kernel dirties a FUSE inode's times only with the write-back cache, which makes it ignore the mount's sizes. |
+| Keep a page of a hidden file dirty | The mount learns of the call, but `fuse_sync_fs` returns before it waits for the reply. |
+| Keep that page locked too | Each `sync` of the host would hang while the mount is paused, and no signal would end that. |
+
+`sync_file_range` acts only on the pages of `file->f_mapping`, which is the front inode's. Its manual promises no durability on any file system.
+
+**Test.** `tests/known_issues/syncfs_saves_no_mapped_stores.py` expects the failure.

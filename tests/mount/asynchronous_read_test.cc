@@ -31,7 +31,9 @@ TEST_F(AsynchronousReadTest, ItFailsNoMsyncOfAFileThatItsProcessDoesNotMap) {
     return 0;
   });
   ASSERT_TRUE(WaitUntil([&] { return ::unlink(cluster().GetScratchPath("mapped").c_str()) == 0; }));
-  SharedMapping mapping(file_, 3, kReadWrite);
+  // The exit of the reader would take a failure of `file_`, which it has inherited.
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  SharedMapping mapping(file, 3, kReadWrite);
   mapping.Store(0, "mid");
   cluster().Pause(home);
   std::this_thread::sleep_for(1500ms);  // The mount drops the page after 0.5 s.
