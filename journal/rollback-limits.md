@@ -19,6 +19,8 @@ If etcd and the running servers hold the same in both, every rule fails in one. 
 | `EMPTY_BESIDE_ABSENT` | etcd is rolled back, one witness is emptied, and one is absent. | A replaced disk beside a rebuilt domain | That disk's repair would deadlock again. |
 | `SHOWN_BY_MINORITY` | A lookup shows a change that one witness has saved. etcd is rolled back, and that witness is absent. | An election while one host is down | The same as two rows above. |
 
+The last row also explains why names wait while one of three domains is rebuilt and another is down. A change that the survivor alone had saved would be lost unnoticed once the other returns without it beside an old etcd.
+
 ## What would move the limits
 
 Only more records before the answer do, and each is a cost of every call, not of the faults.
@@ -34,3 +36,7 @@ Only more records before the answer do, and each is a cost of every call, not of
 - After two hosts stay down, a server could serve its files that do not use both. It would have to start with an unproven disk, remember that across restarts, and stop if a host returns with a later position,
   which the peers' tables overwrite with that of the new incarnation. Files of the default width use both hosts unless the pool has over 64 servers, so the gain is for narrow files.
 - A server could scan a skipped peer when that returns, and so restore the write of the first row. Reads would have missed it until then, and a rebuild of that peer ends the chance.
+
+## Tests
+
+These expect the failures: `KnownRollbackIssueTest`, `RollbackLimitTest`, `RestoreTest.AWriteIsNotLostSilentlyWithEtcdAndBothOfItsDisks` and `HiddenEtcdRollbackTest`.

@@ -31,3 +31,13 @@ The first read of a failed write takes up to 0.2 s longer, and waits while no se
 to the writes of the last seconds. A chunk that arrives over 2 s after its version may be sent twice.
 
 **Tests.** `FailedWriteTest.Bytes*` and `ExhaustedReserveTest.FailedWriteWithoutRoomForAMirrorKeepsTheOldBytes`. The random runs again require that what was read stays when shards move.
+
+## The remaining case (open)
+
+With two domains, the bytes revert if A stops within about 1.2 s of B's return (simulator, one small file), before a pass has added parity. A's disk may be intact: its failover is enough.
+`FailedWriteTest.BytesThatWereReadSurviveAFailoverAtTheReturnOfTheOnlyOtherDomain` expects that failure.
+
+| Option | Assessment |
+|---|---|
+| No failover until the other domain's repair has ended | Not built. That can take hours, in which the loss of A would stop all reads, also in the usual case without any failed write. |
+| A notes in etcd that it has shown such bytes, and does not fail over until a pass has protected them | Not built. It costs nothing otherwise, but needs a new key and message. The loss of A's disk would still revert them. |

@@ -14,6 +14,12 @@ change only then. A heartbeat that a server will store waits for the position to
 
 **Limit.** A server can store such a heartbeat up to a second before any server has flushed its position. If all hosts lose power in that
 second and a member returns on a snapshot, the services can still ask for an operator.
-`WitnessQuorumTest.TheLossOfEntriesPastTheSavedPositionIsNoRollback` expects that failure.
+`WitnessQuorumTest.TheLossOfEntriesPastTheSavedProgressIsNoRollback` expects that failure.
 
 **Tests.** `RollbackTest.TheLossOfEntriesPastTheAnnouncedPositionIsNoRollback` and `NoServerWitnessesAHeartbeatPastTheAnnouncedPosition`.
+
+| Option for that limit; none was built | Why not |
+|---|---|
+| A server stores the heartbeat only once it has saved the progress | For 2 s more, no disk would know of a failover that etcd then loses. |
+| A service ignores the heartbeat if etcd has a later change that a server has reported | Servers take over the changes of a history that was wrongly confirmed, so a returning witness could no longer reveal that. |
+| A server stores the writer and the revision of the change that the heartbeat has shown | That is exact, but needs a new field in the reply and a new variable on the disk. |

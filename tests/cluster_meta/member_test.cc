@@ -2,9 +2,11 @@
 #include <sched.h>
 #include <sys/mount.h>
 
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "base/scope_exit.h"
 #include "base/text_file.h"
@@ -549,6 +551,30 @@ TEST_F(EtcdMemberTest, AMemberWithoutAMajoritySavesNoBackup) {
   cluster_.Kill(Etcd(2));
   EXPECT_FALSE(cluster_.Run(backup).ok());
   EXPECT_TRUE(std::filesystem::is_empty(directory));
+}
+
+// A known issue. See journal/bugs/etcd-leader-ignores-sigterm.md.
+TEST_F(EtcdMemberTest, ALeaderExitsBesideAPeerThatDoesNotAnswer) {
+  MakeLeader(0);
+  cluster_.Kill(Etcd(2));
+  const CertificatePaths paths(GetCertificateDirectory());
+  auto server =
+      std::make_unique<httplib::SSLServer>(paths.certificate.c_str(), paths.private_key.c_str());
+  std::atomic<bool> has_request = false;
+  std::atomic<bool> may_answer = false;
+  server->Get("/version", [&](const auto&, auto&) {
+    has_request = true;
+    may_answer.wait(false);
+  });
+  const auto peer = GetValue(HttpListener::Create(std::move(server), addresses_.etcd_peers[2]));
+  const ScopeExit answer([&] {
+    may_answer = true;
+    may_answer.notify_all();
+  });
+  ASSERT_TRUE(WaitUntil([&] { return has_request.load(); }));
+  ASSERT_EQ(::kill(*cluster_.FindPid(Etcd(0)), SIGTERM), 0);
+  std::this_thread::sleep_for(5s);
+  ExpectKnownFailure(cluster_.FindPid(Etcd(0)).has_value(), /*failure=*/true, /*success=*/false);
 }
 
 TEST_F(EtcdMemberTest, TheEndOfTheLogIsItsLastIntactEntry) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/store_contents.h"
 #include "simulation/failover_fixture.h"
 
@@ -160,6 +162,22 @@ TEST_F(FailedWriteTest, BytesAreReadWithoutTheOnlyOtherDomainAndProtectedAtItsRe
   ASSERT_TRUE(scenario_->RunUntilHealthy());
   GetHome().CutPower();
   EXPECT_EQ(ReadFirstUnit(), new_bytes);
+}
+
+// A known issue. See journal/bugs/failed-write-changes-back.md.
+TEST_F(FailedWriteTest, BytesThatWereReadSurviveAFailoverAtTheReturnOfTheOnlyOtherDomain) {
+  config_.server_count = 2;
+  StartWithSparseFile();
+  FailWrite();
+  ServerNode& other_server = scenario_->GetHome(*file_, kStripeSize);
+  other_server.CutPower();
+  WaitForFailover(other_server.id());
+  scenario_->RunFor(2 * kHeartbeatInterval);
+  const ByteVector new_bytes = ReadNewBytes();
+  other_server.Start();
+  GetHome().CutPower();
+  const bool has_reverted = ReadFirstUnit() != new_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_reverted), "has_reverted");
 }
 
 TEST_F(FailedWriteTest, ReadDoesNotWaitForTheWriterOfAnOldFragment) {

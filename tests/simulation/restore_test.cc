@@ -603,6 +603,20 @@ TEST_F(RestoreTest, AnOldDiskWaitsForEachAbsentServer) {
   }
 }
 
+// A known issue. See journal/rollback-limits.md.
+TEST_F(RestoreTest, AWriteIsNotLostSilentlyWithEtcdAndBothOfItsDisks) {
+  config_.server_count = 2;
+  Start();
+  scenario_->RunFor(5s);
+  const std::array old_disks = {GetServer(0).drive().contents(), GetServer(1).drive().contents()};
+  scenario_->Write(*file_, kFirstUnit);
+  for (const ServerId id : {0, 1}) GetServer(id).ReplaceDrive(old_disks[id]);
+  Restore();
+  scenario_->Read(*file_, kFirstUnit);
+  // The scenario reports the history's violation when it ends.
+  EXPECT_NONFATAL_FAILURE(scenario_.reset(), "offset=0 holds");
+}
+
 TEST_F(RestoreTest, AnAbsentHomeIsNotComputedFromAnOldDisk) {
   config_.server_count = 3;
   for (const std::uint64_t index : {1, 2}) {

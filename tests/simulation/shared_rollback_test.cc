@@ -38,6 +38,22 @@ TEST(KnownRollbackIssueTest, ARollbackOfASharedArrayIsDetectedBesideTheAbsentHol
   EXPECT_NONFATAL_FAILURE(ReadAfterRollbackOfSharedArray(), "offset=0 holds zero");
 }
 
+// The home also has a file that uses both absent servers. See journal/rollback-limits.md.
+TEST(KnownRollbackIssueTest, AFileWithoutTheTwoAbsentServersIsReadAfterAPowerLoss) {
+  Scenario scenario({.server_count = 8});
+  scenario.Write(scenario.CreateFile(), kUnit);
+  TrackedFile& file = scenario.CreateFile("/narrow", /*stripe_count=*/1);
+  scenario.Write(file, kUnit);
+  int absent_count = 0;
+  for (const auto& server : scenario.servers()) {
+    server->CutPower();
+    if (std::ranges::count(file.handle.layout.servers, server->id()) != 0 || ++absent_count > 2)
+      server->Start();
+  }
+  const int code = scenario.Run(scenario.client().Read(file, {kUnit}, 1min)).status().code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ETIMEDOUT), "code");
+}
+
 // The file has only two live domains and the metadata service is down, so a write's
 // position goes to any two peers. Those stop, and its home is rolled back.
 class NarrowFileRollback {

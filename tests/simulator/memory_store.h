@@ -15,7 +15,7 @@ class MemoryDatabase {
   Result<TransactionResult> Apply(const Transaction& transaction);
   // Replaced and deleted values count as used until Compact.
   DatabaseStatus GetStatus() const {
-    return {revision_, {quota_bytes_, live_bytes_ + dead_bytes_}};
+    return {revision_, {quota_bytes_, live_bytes_ + dead_bytes_}, {.term = term_}};
   }
   Status Compact() {
     dead_bytes_ = 0;

@@ -298,6 +298,40 @@ TEST_F(WitnessQuorumTest, TheLossOfEntriesPastTheSavedProgressIsNoRollback) {
   test::ExpectKnownFailure(LookUp("/new").status().code(), /*failure=*/ETIMEDOUT, /*success=*/0);
 }
 
+// Two known issues. See journal/rollback-limits.md.
+class HiddenEtcdRollbackTest : public WitnessQuorumTest {
+ protected:
+  // Server 2 never saves a change. Afterwards, server 0 is absent, and server 1 is rolled back.
+  int LookUpAfterRollback(Duration save_time_of_server_1, const Callback& show_change) {
+    StartWitnesses({10ms, save_time_of_server_1, 60min});
+    const MemoryDatabase backup = database_;
+    const auto heartbeats = std::exchange(heartbeats_, {});
+    saves_without_heartbeats_ = true;
+    show_change();
+    tasks_.CancelAll();
+    database_ = backup;
+    database_.ElectLeader();
+    RestartServices();
+    heartbeats_ = heartbeats;
+    heartbeats_.erase(0);
+    return LookUp("/new").status().code();
+  }
+};
+
+TEST_F(HiddenEtcdRollbackTest, AnAcknowledgedChangeDoesNotVanish) {
+  const int code = LookUpAfterRollback(10ms, [this] { EXPECT_EQ(CreateDirectory(), 0); });
+  test::ExpectKnownFailure(code, /*failure=*/ENOENT, /*success=*/ETIMEDOUT);
+}
+
+TEST_F(HiddenEtcdRollbackTest, AChangeThatALookupHasShownDoesNotVanish) {
+  const int code = LookUpAfterRollback(60min, [this] {
+    const CreateRequest request{.path = {.path = "/new"}, .type = FileType::kDirectory};
+    EXPECT_FALSE(RunTask(creator_->meta.Call(request, simulator_.Now() + 500ms)).ok());
+    EXPECT_TRUE(RunTask(creator_->meta.Call(LookupRequest{{.path = "/new"}}, GetDeadline())).ok());
+  });
+  test::ExpectKnownFailure(code, /*failure=*/ENOENT, /*success=*/ETIMEDOUT);
+}
+
 // The silent servers could be the four that have saved the last change.
 TEST_F(WitnessQuorumTest, ExpiredWitnessesCountAsSilent) {
   StartWitnesses(std::vector<Duration>(10, 10ms));
