@@ -25,4 +25,7 @@ The two parts were not measured separately, and the benchmark was not repeated. 
 **Cost.** The peers can later fill the room that an excess has borrowed. Up to half of the servers have then used the margin of 1/32 that the reserve leaves after a rebuild.
 A cluster without a reserve has nothing to borrow.
 
+**Open.** Of 150 random cases, one fails, as it did before: with `parity2`, 8 hosts of 4 disks and one of them lost before a checkpoint of 95%. All disks are then over 95% full. That case failed for 1 of 12 further seeds.
+The probable cause is that a call of 16 units needs four groups instead of three, which is more parity than the limit allows for.
+
 **Tests.** `CheckpointSpaceTest`, with `Healthy`, and with `EmptiedDisk` and `STRIPEFLOW_SPACE_SEEDS=60`.
