@@ -1,4 +1,5 @@
 #include "simulation/scenario.h"
+#include "support/test_helpers.h"
 
 namespace stripeflow::simulation {
 namespace {
@@ -214,6 +215,38 @@ TEST_F(RebuildReserveTest, AddedServerIsRebuiltAfterNewFilesHaveFilledIt) {
   ExpectFilesIntact();
 }
 
+TEST_F(RebuildReserveTest, OldServerIsRebuiltAfterNewFilesHaveFilledTheGrownCluster) {
+  config_.server_count = 4;
+  scenario_.emplace(config_);
+  FillCluster();
+  RemoveFiles(files_.size() / 8);
+  for (int count = 0; count < 6; ++count) scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(10s);
+  FillCluster();
+  CutPowerOfDomain(0);
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuildOfDomain(0));
+  ExpectFilesIntact();
+}
+
+TEST_F(RebuildReserveTest, LargerReserveEndsWithTheFilesFromBeforeAnAddition) {
+  config_.server_count = 4;
+  scenario_.emplace(config_);
+  FillCluster();
+  const auto get_capacity = [&](ServerId id) {
+    return GetServer(id).GetStatus().space.capacity_bytes;
+  };
+  const std::uint64_t initial_capacity = get_capacity(0);
+  for (int count = 0; count < 2; ++count) {
+    scenario_->AddServer();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    scenario_->RunFor(5s);
+  }
+  EXPECT_NEAR(get_capacity(0), initial_capacity, initial_capacity / 20);
+  RemoveFiles(files_.size());
+  EXPECT_EQ(get_capacity(0), get_capacity(5));
+}
+
 TEST_F(RebuildReserveTest, DiskThatIsAddedToEachHostIsUsed) {
   config_.server_count = config_.domain_count = 4;
   scenario_.emplace(config_);
@@ -295,6 +328,24 @@ TEST_F(RebuildReserveTest, ClusterThatIsAlreadyFullerKeepsReadingAndDeleting) {
   ExpectFilesIntact();
   RemoveFiles(file_count / 2);
   scenario_->Write(scenario_->CreateFile("/new"), {0, kFileSize});
+}
+
+using KnownRebuildReserveIssueTest = RebuildReserveTest;
+
+// An expected failure: a server knows the additions only since its start.
+TEST_F(KnownRebuildReserveIssueTest, LargerReserveOfOldFilesSurvivesARestart) {
+  config_.server_count = 4;
+  scenario_.emplace(config_);
+  FillCluster();
+  const std::uint64_t initial_capacity = GetServer(0).GetStatus().space.capacity_bytes;
+  for (int count = 0; count < 2; ++count) scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  GetServer(0).Kill();
+  GetServer(0).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(5s);
+  const bool is_kept = GetServer(0).GetStatus().space.capacity_bytes < 1.05 * initial_capacity;
+  test::ExpectKnownFailure(is_kept, /*failure=*/false, /*success=*/true);
 }
 
 }  // namespace

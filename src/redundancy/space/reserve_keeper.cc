@@ -57,6 +57,8 @@ void ReserveKeeper::UpdateLimit() {
     fraction += (linked_fraction - fraction) *
                 std::min(spanning_bytes_ / GetCapacity(space) / linked_fraction, 1.0);
   }
+  fraction = AddReserveOfOldFiles(fraction, linked_view_ ? *linked_view_ : view, space);
+  if (old_files_.is_listing_due()) fraction = std::min(fraction, client_fraction_);
   // The copies of a shard that has returned stay until the end of its repair.
   const bool has_copies = std::ranges::any_of(view.servers, [this](const ServerInfo& server) {
     return server.shard.has_returned && server.id != context_.server_id();
@@ -71,6 +73,7 @@ void ReserveKeeper::UpdateLimit() {
 void ReserveKeeper::UpdateViews() {
   const ClusterView& view = context_.peers.view();
   if (std::exchange(view_revision_, view.revision) == view.revision) return;
+  old_files_.NoteServers(view);
   const std::size_t previous_size = pool_view_ ? pool_view_->servers.size() : SIZE_MAX;
   pool_view_.reset();
   linked_view_.reset();
@@ -88,6 +91,24 @@ double ReserveKeeper::ComputeFraction(const ClusterView& view, const StoreStatis
   const double capacity = GetCapacity(space);
   return GetClientFraction(view, context_.options.reserve_policy, copied_bytes_ / capacity,
                            min_used_bytes_ / capacity, capacity);
+}
+
+double ReserveKeeper::AddReserveOfOldFiles(double fraction, const ClusterView& view,
+                                           const StoreStatistics& space) const {
+  double remaining_weight = 1;
+  double reserve_fraction = 0;
+  for (const auto& entry : old_files_.sizes()) {
+    const auto is_old = [&](const ServerInfo& server) {
+      return old_files_.GetGeneration(server.id) <= entry.first;
+    };
+    const double old_fraction =
+        std::min(ComputeFraction(RestrictView(view, is_old), space), fraction);
+    const double size = std::min<double>(entry.second, space.used_bytes);
+    const double weight = std::min(size / GetCapacity(space) / old_fraction, remaining_weight);
+    remaining_weight -= weight;
+    reserve_fraction += weight * (fraction - old_fraction);
+  }
+  return fraction - reserve_fraction;
 }
 
 void ReserveKeeper::UpdateLags(const ClusterView& view, const StoreStatistics& space) {
@@ -191,6 +212,7 @@ void ReserveKeeper::NoteCopy(const Fragment& fragment) {
 Task<> ReserveKeeper::SaveProgress() {
   while (true) {
     co_await SleepFor(context_.loop, kHeartbeatInterval);
+    old_files_.MeasureIfDue();
     if (min_used_bytes_ != UINT64_MAX || spanning_bytes_ != 0 || !lags_.empty()) UpdateLimit();
     if (copied_bytes_ == context_.store.GetVariable(Variable::kRebuildCopiedBytes)) continue;
     const Record record = SetVariable{Variable::kRebuildCopiedBytes, copied_bytes_};

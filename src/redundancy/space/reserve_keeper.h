@@ -3,6 +3,7 @@
 #include <map>
 
 #include "redundancy/context.h"
+#include "redundancy/space/old_file_space.h"
 
 namespace stripeflow {
 
@@ -55,6 +56,9 @@ class ReserveKeeper {
   void UpdateViews();
   // The limit for the absent disks of `view`.
   double ComputeFraction(const ClusterView& view, const StoreStatistics& space) const;
+  // Lowers the `fraction` of `view` by the further reserve of the files from before an addition.
+  double AddReserveOfOldFiles(double fraction, const ClusterView& view,
+                              const StoreStatistics& space) const;
   void UpdateLags(const ClusterView& view, const StoreStatistics& space);
   double ComputeBorrowedFraction(const ClusterView& view, double capacity) const;
   // Follows deletions, and stores `copied_bytes_` so that a restart forgets little of it.
@@ -75,6 +79,7 @@ class ReserveKeeper {
   std::optional<ClusterView> pool_view_;
   // Of the pool and those linked to it. Nullopt if there is no link.
   std::optional<ClusterView> linked_view_;
+  OldFileSpace old_files_{context_, [this] { UpdateLimit(); }};
   TaskScope tasks_;
 };
 
