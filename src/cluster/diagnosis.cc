@@ -14,6 +14,7 @@
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "cluster/damaged_files.h"
+#include "cluster/file_diagnosis.h"
 #include "cluster/protection.h"
 #include "config/toml_file.h"
 #include "config/units.h"
@@ -314,6 +315,7 @@ std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterS
   CheckMetadataSpace(monitor, findings);
   CheckBlockedFiles(monitor, snapshot, findings);
   CheckDamage(monitor, snapshot, findings);
+  CheckServerSets(monitor, snapshot, kProbeTimeout, findings);
   return findings;
 }
 

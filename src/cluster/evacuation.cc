@@ -36,25 +36,6 @@ std::vector<ServerId> ListRemainingServers(const ClusterView& view, const Layout
   return remaining;
 }
 
-// Returns how many bytes of each file have `server` as their home.
-Result<std::vector<std::uint64_t>> QueryDataSizes(ClusterMonitor& monitor, const ServerInfo& server,
-                                                  const std::vector<ListedFile>& files) {
-  std::vector<std::uint64_t> sizes;
-  while (sizes.size() < files.size()) {
-    std::vector<SizeRequest> requests(std::min(kConcurrentQueryCount, files.size() - sizes.size()));
-    std::vector<Task<Result<SizeReply>>> calls;
-    for (SizeRequest& request : requests) {
-      request.file = files[sizes.size() + calls.size()].id;
-      calls.push_back(CallWithRetries(monitor, server, request, kCallTimeout));
-    }
-    for (const Result<SizeReply>& reply : monitor.loop().RunTask(WhenAll(std::move(calls)))) {
-      if (reply.status().code() != ESTALE) SF_RETURN_IF_ERROR(reply);
-      sizes.push_back(reply.ok() ? reply->data_size.value_or(0) : 0);
-    }
-  }
-  return sizes;
-}
-
 // A file's records stay within its server set, and its narrower groups need more parity.
 SpaceDemand EstimateDemand(const ClusterView& view, const ServerSnapshot& drained,
                            const std::vector<ListedFile>& files,
@@ -222,7 +203,7 @@ Result<std::optional<ClusterView>> StartEvacuation(
     const ServerSnapshot& drained = *snapshot.FindServer(server);
     if (drained.info.shard.is_evacuating) return scrubbed_view;
     if (data_sizes.empty() && drained.info.HasLiveDisk() && drained.IsServing()) {
-      SF_ASSIGN_OR_RETURN(data_sizes, QueryDataSizes(monitor, drained.info, files));
+      SF_ASSIGN_OR_RETURN(data_sizes, QueryDataSizes(monitor, drained.info, files, kCallTimeout));
     }
     SF_RETURN_IF_ERROR(CheckCluster(snapshot, drained, files, data_sizes));
     if (drained.info.HasLiveDisk() && !scrubbed_view) {
@@ -276,6 +257,25 @@ Status ReturnShard(ClusterMonitor& monitor, ServerId server,
 }
 
 }  // namespace
+
+Result<std::vector<std::uint64_t>> QueryDataSizes(ClusterMonitor& monitor, const ServerInfo& server,
+                                                  const std::vector<ListedFile>& files,
+                                                  Duration timeout) {
+  std::vector<std::uint64_t> sizes;
+  while (sizes.size() < files.size()) {
+    std::vector<SizeRequest> requests(std::min(kConcurrentQueryCount, files.size() - sizes.size()));
+    std::vector<Task<Result<SizeReply>>> calls;
+    for (SizeRequest& request : requests) {
+      request.file = files[sizes.size() + calls.size()].id;
+      calls.push_back(CallWithRetries(monitor, server, request, timeout));
+    }
+    for (const Result<SizeReply>& reply : monitor.loop().RunTask(WhenAll(std::move(calls)))) {
+      if (reply.status().code() != ESTALE) SF_RETURN_IF_ERROR(reply);
+      sizes.push_back(reply.ok() ? reply->data_size.value_or(0) : 0);
+    }
+  }
+  return sizes;
+}
 
 bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server) {
   const std::vector<ServerId> remaining = ListRemainingServers(view, layout, server);

@@ -7,6 +7,11 @@
 // Drains a server by moving its shard. Files keep their ids, and stay open and writable.
 namespace stripeflow {
 
+// Returns how many bytes of each file have `server` as their home. `timeout` is for each call.
+Result<std::vector<std::uint64_t>> QueryDataSizes(ClusterMonitor& monitor, const ServerInfo& server,
+                                                  const std::vector<ListedFile>& files,
+                                                  Duration timeout);
+
 // Whether `layout` keeps the disks that its data and parity need after `server` is evacuated.
 bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server);
 

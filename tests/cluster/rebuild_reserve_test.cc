@@ -42,5 +42,32 @@ TEST(RebuildReserveTest, LowersTheCapacityOfASmallLocalClusterOnlyOnRequest) {
   EXPECT_NEAR(reduced_capacity + space["reserved_bytes"].get<double>(), capacity, 8);
 }
 
+std::string GetProblems(const TestCluster& cluster) {
+  return cluster.GetStatus()["problems"].dump();
+}
+
+TEST(RebuildReserveTest, AddedServersAreNoRoomForTheRebuildOfOlderFiles) {
+  const TestCluster cluster({"--servers", "4", "--capacity", "128MiB"});
+  const std::uint64_t capacity = GetSpace(cluster)["capacity_bytes"];
+  ASSERT_EQ(RunBench(cluster, "write", "first", capacity * 0.6), 0);
+  cluster.Up({"--servers", "7"});
+  cluster.WaitUntilHealthy();
+  EXPECT_THAT(GetProblems(cluster), HasSubstr("rebuild room"));
+  ASSERT_EQ(cluster.Run({"rm", "--recursive", "sf:/first"}).exit_status, 0);
+  ASSERT_EQ(RunBench(cluster, "write", "second", capacity * 0.6), 0);
+  EXPECT_THAT(GetProblems(cluster), Not(HasSubstr("its oldest files")));
+}
+
+TEST(RebuildReserveTest, StatusNamesFilesWithTooFewDomainsUntilARebalance) {
+  const TestCluster cluster({"--servers", "2"});
+  ASSERT_EQ(RunBench(cluster, "write", "first", kMiB), 0);
+  EXPECT_THAT(GetProblems(cluster), Not(HasSubstr("narrow files")));
+  cluster.Up({"--servers", "3"});
+  cluster.WaitUntilHealthy();
+  EXPECT_THAT(GetProblems(cluster), HasSubstr("such as sf:/first/"));
+  ASSERT_EQ(cluster.Run({"rebalance"}).exit_status, 0);
+  EXPECT_THAT(GetProblems(cluster), Not(HasSubstr("narrow files")));
+}
+
 }  // namespace
 }  // namespace stripeflow::test
