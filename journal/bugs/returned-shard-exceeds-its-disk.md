@@ -12,9 +12,11 @@ The repair ends only after that. Other passes are unchanged, and the home pulls 
 
 **Cost.** One more read of each such fragment in a repair. No format changes.
 
-**Open.** A home cannot move a fragment to another delegate, or choose one for a fragment that has none. So the rebuild of a delegate that stays away waits until the home has room.
-From reading the code, so does a repair if the delegate is full too, or if an empty disk has no room for the data without a delegate.
-A later independent test found that the repair also waits for room if the excess is in a striped file of small unaligned writes. The server stays `rebuilding`.
-The probable cause is that a pass does not know the delegate of a member outside its window, so `RestoreAtDelegates` skips it. No fix was tried.
+**A second fix.** A home could not move a fragment to another delegate, so the rebuild of a delegate that stayed away waited until the home had room.
+The pass now sends the home the request that an acting owner gets, also if the delegate is full. A home releases no copy while its entry is a location, and a location never replaces stored data
+(`specs/delegate_change.pml`). A home of release 0.5.0 refuses the request, and the rebuild waits as before.
 
-**Tests.** `OversizedShardTest`. `KnownOversizedShardIssueTest.RebuildOfAnAbsentDelegateEnds` is an expected failure.
+**Open.** From reading the code, a repair still waits if an empty disk has no room for data that has no delegate.
+An independent test found that the repair also waits for room if the excess is in a striped file of small unaligned writes. `RepairEndsAfterSmallUnalignedWrites` did not reproduce that, before or after the second fix.
+
+**Tests.** `OversizedShardTest`, with `RebuildOfAnAbsentDelegateEnds` for the second fix. `WaitingFileDoesNotDelayTheRebuildOfLaterFiles` relied on the wait, and now uses a damaged file instead.

@@ -79,7 +79,8 @@ struct RelocateReply {
 };
 
 // The RepairFragmentsRequest of a pass to an acting owner: makes sure that delegates store the
-// fragments.
+// fragments. A home whose disk is full gets it for those whose delegate is absent or full, and
+// answers kFencedError in release 0.5.0.
 struct RelocateRequest {
   static constexpr MessageType kType = 103;
   using Reply = RelocateReply;

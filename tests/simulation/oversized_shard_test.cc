@@ -1,7 +1,6 @@
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/cluster/store_contents.h"
 #include "simulation/failover_fixture.h"
-#include "support/test_helpers.h"
 
 // A shard that gets more data during a failover than its disk holds.
 namespace stripeflow::simulation {
@@ -185,7 +184,8 @@ TEST_F(OversizedShardTest, ScrubRepairsParityAfterAReturnFromARebuildOnAnEmptyDi
   ExpectScrubToRepairAllErrors();
 }
 
-// The rebuild lists the files in pages, and the narrow file waits for room on its home.
+// The rebuild lists the files in pages, and the narrow file waits for a minute because its
+// damaged data may be on the absent disk.
 TEST_F(OversizedShardTest, WaitingFileDoesNotDelayTheRebuildOfLaterFiles) {
   constexpr int kFileCountPerPage = 2048;
   OverfillShard(/*rebuild_delay=*/1min);
@@ -193,13 +193,14 @@ TEST_F(OversizedShardTest, WaitingFileDoesNotDelayTheRebuildOfLaterFiles) {
   ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
   for (int index = 0; index < kFileCountPerPage; ++index)
     scenario_->CreateFile(fmt::format("/empty-{}", index));
+  scenario_->FlipBitOfEachRecord(GetSpareServer(1));
   ServerNode& delegate = GetSpareServer(0);
   TrackedFile* last_file = nullptr;
   for (int index = 0; last_file == nullptr || &scenario_->GetHome(*last_file, 0) != &delegate;)
     last_file = &scenario_->CreateFile(fmt::format("/last-{}", index++), /*stripe_count=*/1);
   scenario_->Write(*last_file, {0, kStripeSize});
   delegate.Kill();
-  scenario_->RunFor(2min);
+  scenario_->RunFor(100s);
   EXPECT_FALSE(GetShard(delegate.id()).is_rebuilt);
   std::size_t copy_count = 0;
   for (const auto& server : scenario_->servers()) {
@@ -211,21 +212,32 @@ TEST_F(OversizedShardTest, WaitingFileDoesNotDelayTheRebuildOfLaterFiles) {
   EXPECT_EQ(copy_count, 1);
 }
 
-using KnownOversizedShardIssueTest = OversizedShardTest;
-
-// An expected failure: a home cannot move a fragment from an absent delegate to another one.
-TEST_F(KnownOversizedShardIssueTest, RebuildOfAnAbsentDelegateEnds) {
+TEST_F(OversizedShardTest, RebuildOfAnAbsentDelegateEnds) {
   OverfillShard(/*rebuild_delay=*/1min);
   home_->Start();
   ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
   ServerNode& delegate = GetSpareServer(0);
   delegate.Kill();
-  WaitForFailover(delegate.id());
-  scenario_->RunFor(4min);
-  test::ExpectKnownFailure(GetShard(delegate.id()).is_rebuilt, /*failure=*/false, /*success=*/true);
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(delegate.id()));
+  GetSpareServer(1).Kill();
   ExpectFilesIntact();
-  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/narrow", kNoName, kLongTimeout)));
-  WaitForRebuild(delegate.id());
+}
+
+TEST_F(OversizedShardTest, RepairEndsAfterSmallUnalignedWrites) {
+  config_.store.capacity = 4 * kMiB;
+  Start(kNeverRebuilds);
+  narrow_file_ = &scenario_->CreateFile("/narrow", /*stripe_count=*/1);
+  home_ = &scenario_->GetHome(*narrow_file_, 0);
+  GrowNarrowFile(home_->GetStatus().space.capacity_bytes * 3 / 4);
+  home_->Kill();
+  WaitForFailover(home_->id());
+  constexpr std::uint64_t kWriteSize = 2 * kStripeSize + 1001;
+  for (std::uint64_t offset = kFileSize; offset < 9 * kFileSize; offset += kWriteSize)
+    scenario_->Write(*file_, {offset, kWriteSize});
+  home_->Start();
+  ASSERT_NO_FATAL_FAILURE(ExpectFilesProtected());
+  EXPECT_GT(CountRemoteFragments(), 0);
+  ExpectFilesToSurviveEachDiskLoss();
 }
 
 }  // namespace

@@ -77,9 +77,6 @@ RelocationService::RelocationService(RedundancyContext& context)
 }
 
 Task<Result<RelocateReply>> RelocationService::HandleRelocate(RelocateRequest request) {
-  if (!context_.IsActing()) {
-    co_return MakeError(kFencedError, "server={} has its disk", context_.server_id());
-  }
   order_count_ += request.orders.size();
   const ScopeExit remove_orders([&] { order_count_ -= request.orders.size(); });
   RelocateReply reply;
@@ -95,10 +92,16 @@ Task<Result<RelocateReply>> RelocationService::HandleRelocate(RelocateRequest re
 }
 
 Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, RelocationOrder order) {
+  if (order.key.home != context_.server_id()) {
+    co_return MakeError(EINVAL, "home={} is not server={}", order.key.home, context_.server_id());
+  }
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, order.key));
   if (!stored) co_return Relocation{RepairOutcome::kAbsent};
   const FragmentEntry& entry = stored->entry;
-  if (entry.state == FragmentState::kRemote && !order.replaces_copy) {
+  SF_CO_RETURN_IF_ERROR(CheckMovable(file, stored));
+  const bool is_delegate_absent =
+      !context_.IsActing() && context_.peers.view().IsActing(entry.delegate);
+  if (entry.state == FragmentState::kRemote && !order.replaces_copy && !is_delegate_absent) {
     const Status status = co_await VerifyCopy(file, entry);
     if (status.ok()) co_return Relocation{RepairOutcome::kReadable, entry.delegate};
     if (!IsLossError(status)) co_return status;
@@ -111,6 +114,11 @@ Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, Reloca
     co_return Relocation{current ? RepairOutcome::kUnrecoverable : RepairOutcome::kAbsent};
   }
   SF_CO_RETURN_IF_ERROR(status);
+  if (!context_.IsActing()) {
+    SF_CO_ASSIGN_OR_RETURN(const auto current,
+                           co_await context_.store.GetFragment(file, order.key));
+    SF_CO_RETURN_IF_ERROR(CheckMovable(file, current));
+  }
   const Record record = PutFragment{file, {entry.fragment, FragmentState::kRemote, order.delegate}};
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
   RedundancyStatistics& statistics = context_.statistics;
@@ -123,6 +131,15 @@ Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, Reloca
     std::ignore = co_await context_.peers.Call(entry.delegate, release, kIndexCallTimeout);
   }
   co_return Relocation{RepairOutcome::kReadable, order.delegate};
+}
+
+// See specs/delegate_change.pml.
+Status RelocationService::CheckMovable(FileId file,
+                                       const std::optional<StoredFragment>& stored) const {
+  if (context_.IsActing()) return {};
+  if (!stored || stored->entry.state != FragmentState::kRemote)
+    return MakeError(kRetryError, "a fragment of file={} is no longer at a delegate", file);
+  return context_.CheckNotRevoking(file, stored->entry.fragment.GetKey());
 }
 
 Task<Status> RelocationService::VerifyCopy(FileId file, const FragmentEntry& entry) {

@@ -6,7 +6,7 @@
 #include "redundancy/reconciler/window_plan.h"
 #include "redundancy/weighted_semaphore.h"
 
-// Stores the fragments of a shard that has an acting owner at delegates.
+// Stores the fragments of a shard that has an acting owner, or a full disk, at delegates.
 namespace stripeflow {
 
 // The probability of each server is proportional to its free space, so that they fill up together.
@@ -20,7 +20,7 @@ std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState&
                                              const std::vector<ServerId>& candidates,
                                              std::span<const FragmentKey> keys);
 
-// The acting owner's side.
+// The home's side.
 class RelocationService {
  public:
   explicit RelocationService(RedundancyContext& context);
@@ -28,6 +28,8 @@ class RelocationService {
  private:
   Task<Result<RelocateReply>> HandleRelocate(RelocateRequest request);
   Task<Result<Relocation>> RelocateFragment(FileId file, RelocationOrder order);
+  // A home with a disk moves only what is at a delegate.
+  Status CheckMovable(FileId file, const std::optional<StoredFragment>& stored) const;
   Task<Status> VerifyCopy(FileId file, const FragmentEntry& entry);
   Task<Status> StoreCopy(FileId file, const Fragment& fragment, ServerId delegate);
   std::size_t GetCopyLimit() const;

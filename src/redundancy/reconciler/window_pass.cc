@@ -114,8 +114,9 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
   if (needed_scope_) co_return Status();
   SF_CO_RETURN_IF_ERROR(co_await RepairFragments());
   // A shard can exceed its disk after a failover, so a repair must not wait for room at the home.
-  if (is_repair_ && LacksSpace(state_)) co_return co_await RepairAtDelegates();
-  co_return Status();
+  if (!is_repair_ || !LacksSpace(state_)) co_return Status();
+  SF_CO_RETURN_IF_ERROR(co_await RepairAtDelegates());
+  co_return co_await ChangeDelegates();
 }
 
 Status WindowPass::NoteActingOwners() {
@@ -408,6 +409,42 @@ Task<Status> WindowPass::RepairAtDelegate(KnownFragment& known) {
   SF_CO_RETURN_IF_ERROR(status);
   known.lacks_space = false;
   known.is_readable = known.stays_at_delegate = true;
+  co_return Status();
+}
+
+Task<Status> WindowPass::ChangeDelegates() {
+  std::map<ServerId, std::vector<FragmentKey>> keys;
+  for (const auto& [key, known] : state_.fragments) {
+    if (known.lacks_space && known.entry.state == FragmentState::kRemote &&
+        !state_.acting_servers.contains(key.home) &&
+        !state_.placement.ListDelegates(key.home, disk_servers_).empty()) {
+      keys[key.home].push_back(key);
+    }
+  }
+  const auto change = [this](ServerId home, const std::vector<FragmentKey>& home_keys) {
+    return ChangeDelegatesOfHome(home, home_keys);
+  };
+  co_return co_await TryForEachServer(keys, change);
+}
+
+Task<Status> WindowPass::ChangeDelegatesOfHome(ServerId home,
+                                               const std::vector<FragmentKey>& keys) {
+  for (std::size_t start = 0; start < keys.size(); start += kMaxRepairCountPerCall) {
+    const std::span<const FragmentKey> batch =
+        std::span(keys).subspan(start, std::min(keys.size() - start, kMaxRepairCountPerCall));
+    const Result<std::vector<RepairOutcome>> outcomes = co_await CallRelocate(home, batch);
+    // The home is of release 0.5.0, or has no room for the locations. The rest of the window can
+    // still be protected.
+    if (outcomes.status().code() == kFencedError || outcomes.status().code() == ENOSPC) break;
+    SF_CO_RETURN_IF_ERROR(outcomes);
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      KnownFragment& known = state_.fragments.at(batch[index]);
+      if ((*outcomes)[index] != RepairOutcome::kReadable || !HasPossibleHolders(known.entry))
+        continue;
+      known.lacks_space = false;
+      known.is_readable = known.stays_at_delegate = true;
+    }
+  }
   co_return Status();
 }
 

@@ -60,7 +60,8 @@ class WindowPass {
   Task<Status> RepairAtHome(ServerId home, const std::vector<FragmentKey>& keys);
   Task<Result<std::vector<RepairOutcome>>> CallRepair(ServerId home,
                                                       std::span<const FragmentKey> keys);
-  // CallRepair for an acting owner. It is repeated without the delegates that turn out to be full.
+  // CallRepair for an acting owner or a full home. It is repeated without the delegates that turn
+  // out to be full.
   Task<Result<std::vector<RepairOutcome>>> CallRelocate(ServerId home,
                                                         std::span<const FragmentKey> keys);
   // Whether each row has a disk outside the domains of the home and delegate of the kRemote
@@ -70,6 +71,9 @@ class WindowPass {
   Task<Status> RepairAtDelegates();
   // Verifies the delegate's copy, or has it stored again. Sets `stays_at_delegate` on success.
   Task<Status> RepairAtDelegate(KnownFragment& known);
+  // Moves the kRemote fragments that still lack space after that to other delegates.
+  Task<Status> ChangeDelegates();
+  Task<Status> ChangeDelegatesOfHome(ServerId home, const std::vector<FragmentKey>& keys);
 
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;
