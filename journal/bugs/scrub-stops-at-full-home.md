@@ -10,8 +10,7 @@
 
 **Cost.** Up to 1/64 of a full disk more stays at delegates. A scrub reads such a copy twice. No format changes.
 
-**Limit.** From reading the code: restored data, recent handoffs and new parity can still use the whole reserve. A scrub that then finds a checksum error on that disk fails with `ENOSPC`.
+**A second fix.** Restored data, recent handoffs and new parity can still use the whole reserve. A scrub that then found a checksum error on that disk failed with `ENOSPC`, as another independent model-run test
+showed in 3 of 3 runs on 904aa23. Such a repair replaces a record of the same size, so the store now admits it beyond its limit, while no other data is being written.
 
-**Tests.** `OversizedShardTest.ScrubRepairs*`.
-
-Another independent model-run test showed the open case on real processes, in 3 of 3 runs on 904aa23.
+**Tests.** `OversizedShardTest.ScrubRepairs*` and `ExhaustedReserveTest.ScrubReplacesDamagedDataAndParity`.

@@ -25,12 +25,12 @@ std::uint64_t GetSpareBytes(const Store& store) {
 }
 
 Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data,
-                          IoPriority priority) {
+                          IoPriority priority, bool replaces_data) {
   const auto* file_update = std::get_if<UpdateFile>(&record);
   const bool marks_damage = file_update != nullptr && (!file_update->update.damage_marks.empty() ||
                                                        !file_update->update.loss_marks.empty());
-  const Result<Commit> commit = co_await CommitRecord(context.loop, context.store,
-                                                      std::move(record), std::move(data), priority);
+  const Result<Commit> commit = co_await CommitRecord(
+      context.loop, context.store, std::move(record), std::move(data), priority, replaces_data);
   if (marks_damage) ++context.damage_record_count;
   co_return commit.status();
 }

@@ -12,7 +12,8 @@ std::uint64_t GetSpareBytes(const Store& store);
 
 // These append before their first suspension, so a check just before the co_await still holds.
 Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data = {},
-                          IoPriority priority = IoPriority::kBackground);
+                          IoPriority priority = IoPriority::kBackground,
+                          bool replaces_data = false);
 // For records without data or damage marks.
 Task<Status> AppendRecords(RedundancyContext& context, std::vector<Record> records);
 

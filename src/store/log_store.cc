@@ -194,6 +194,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
                                              std::move(request.on_commit));
     append.priority = request.priority;
     append.follows_queued_data = request.follows_queued_data;
+    append.replaces_data = request.replaces_data;
     append.max_commit_delay = request.max_commit_delay;
     TrackAppend(append.ticket);
     if (Status status = ValidateAppend(append); !status.ok()) {
@@ -381,7 +382,9 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
       const std::uint64_t charge = GetCharge(append.entry.record);
       if (!failure_.ok()) {
         RejectAppend(std::move(append.ticket), failure_);
-      } else if (charge == 0 || CanReserve(charge, append.priority)) {
+      } else if (charge == 0 || CanReserve(charge, append.priority) ||
+                 (append.replaces_data && reserved_size_ == 0 &&
+                  !committer_.is_index_read_only())) {
         reserved_size_ += append.ticket.charge = charge;
         writer_.Append(std::move(append));
       } else if (committer_.is_purging()) {

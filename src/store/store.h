@@ -57,6 +57,9 @@ struct AppendRequest {
   IoPriority priority = IoPriority::kForeground;
   // For a size mark: it neither overtakes queued data nor commits if that data fails for space.
   bool follows_queued_data = false;
+  // It takes the place of a stored record of the same size, so it also fits into a full store,
+  // while no other data is being written.
+  bool replaces_data = false;
   // How long the record may wait for others to share its commit. It never delays those others.
   Duration max_commit_delay{};
   // Runs from the loop once the record is flushed and visible to queries, or has failed.

@@ -81,6 +81,27 @@ TEST(ExhaustedReserveTest, FailedWriteWithoutRoomForAMirrorKeepsTheOldBytes) {
   EXPECT_TRUE(has_old_bytes);
 }
 
+TEST(ExhaustedReserveTest, ScrubReplacesDamagedDataAndParity) {
+  constexpr Extent kRange = {0, 8 * kStripeSize};
+  ExhaustedReserveScenario scenario({.server_count = 2});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  ServerNode& server = scenario.GetHome(file, 0);
+  scenario.FlipBitOfEachRecord(server);
+  TrackedFile& filler = scenario.CreateFile("/filler");
+  scenario.Write(filler, {0, 2 * kStripeSize});
+  scenario.FillWithCopies(server, filler,
+                          [](Fragment& fragment) { fragment.extents[0].offset += kStripeSize; });
+  const auto count_errors_of_scrub = [&] {
+    const std::uint64_t initial_count = server.GetStatus().disk.checksum_error_count;
+    SF_EXPECT_OK(scenario.Run(scenario.Scrub(scenario.simulator.Now() + kLongTimeout)));
+    return server.GetStatus().disk.checksum_error_count - initial_count;
+  };
+  EXPECT_GT(count_errors_of_scrub(), 0);
+  EXPECT_EQ(count_errors_of_scrub(), 0);
+  EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
 // A pass frees the first failed write, which has no group, in favor of the second.
 TEST(ExhaustedReserveTest, FailedWriteOverOneThatWasReadWithoutAMirrorIsNotRevoked) {
   constexpr Extent kFirstUnit = {0, kStripeSize};

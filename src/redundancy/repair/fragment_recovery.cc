@@ -284,7 +284,7 @@ Task<Status> FragmentRecovery::StoreData(FileId file, const FragmentEntry& entry
                                          IoPriority priority) {
   SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, entry));
   // An earlier incarnation may be an acting owner, which accepts more data than this disk holds.
-  // That data can stay at its delegate, but the repair of a checksum error needs room here.
+  // That data can stay at its delegate, but new parity needs room here.
   const bool is_limited_pull =
       entry.state == FragmentState::kRemote && entry.fragment.version < context_.GetFirstVersion();
   const std::uint64_t pull_size = is_limited_pull ? data.view.size() : 0;
@@ -295,7 +295,8 @@ Task<Status> FragmentRecovery::StoreData(FileId file, const FragmentEntry& entry
   pending_pull_bytes_ += pull_size;
   const ScopeExit end_pull([&] { pending_pull_bytes_ -= pull_size; });
   const Record record = PutFragment{file, {entry.fragment}};
-  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, data, priority));
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(
+      context_, record, data, priority, /*replaces_data=*/entry.state == FragmentState::kStored));
   ForgetUnrecoverable(file, entry.fragment.GetKey());
   RedundancyStatistics& statistics = context_.statistics;
   const std::uint64_t size = data.view.size();

@@ -273,7 +273,8 @@ Task<Status> Scrubber::ScrubGroup(FileId file, const StoredGroup& stored, ScrubC
   ParityGroup repaired = group;
   repaired.crc = ComputeCrc32c(parity->view);
   const Record record = PutGroup{file, std::move(repaired)};
-  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, *parity));
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, *parity, IoPriority::kBackground,
+                                              /*replaces_data=*/true));
   spdlog::warn("repaired group={} of file={} after a checksum error", group.id, file);
   context_.statistics.repaired_bytes += parity->view.size();
   counts.verified_bytes += parity->view.size();

@@ -26,6 +26,7 @@ struct PendingAppend {
   SharedBytes data;
   IoPriority priority = IoPriority::kForeground;
   bool follows_queued_data = false;
+  bool replaces_data = false;
   Duration max_commit_delay{};
   AppendTicket ticket;
 

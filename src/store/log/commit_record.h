@@ -8,11 +8,13 @@ namespace stripeflow {
 // Appends a record as soon as the task starts, and waits until it is durable.
 inline Task<Result<Commit>> CommitRecord(EventLoop& loop, Store& store, Record record,
                                          SharedBytes data = {},
-                                         IoPriority priority = IoPriority::kForeground) {
+                                         IoPriority priority = IoPriority::kForeground,
+                                         bool replaces_data = false) {
   const Promise<Result<Commit>> outcome(loop);
   store.Append({.record = std::move(record),
                 .data = std::move(data),
                 .priority = priority,
+                .replaces_data = replaces_data,
                 .on_commit = [outcome](Result<Commit> commit) { outcome.Set(std::move(commit)); }});
   co_return co_await outcome.Wait();
 }
