@@ -12,6 +12,8 @@ A rename that finds an intent probes its session, as [a lock query](sqlite-trust
 
 A mount that had been cut off also marked a file that another host had emptied, rewritten and extended with `ftruncate`. The emptying now deletes the intent, which tells the mount.
 
+A model-run test of the operator's tools found that a copying drain beside a paused writer left the copy unmarked. The intents now move to the copy, and their later changes follow them.
+
 | Other option | Why it was not built |
 |---|---|
 | The intent in the transaction of the create | It saves one commit, but only for the creating host. A rank's `O_TRUNC` would then delete the intents of ranks that have only opened the file. |
@@ -26,10 +28,19 @@ A mount has one request in progress, with up to 256 changes, and one session. No
 A rename, link or emptying truncate of a file that was ever buffered reads one more range, and a directory's rename also reads its ancestors.
 A rename waits up to 2 s beside a living writer, and about 12 s after a death.
 
+Files of 4 KiB that are created, written and closed each second on one write-behind mount, with three servers in memory. The runs alternated, at a load average of about 50:
+
+| Processes | Before | After |
+|---|---|---|
+| 1 | 125, 106, 130 | 77, 73, 72 |
+| 32 | 1,015, 950, 1,084 | 728, 713, 693 |
+
+Many hosts were not measured.
+
 **What remains.**
 
 - Before format version 9 is active, a killed mount marks nothing, as in release 0.5.0.
 - If another host empties the file between two buffered writes of a mount that does not learn of it and then dies, the intent is gone. That truncate has already cut the first write.
-- If the file or an ancestor moves to another parent while it has an intent, the index keeps the old path. The file itself is still refused.
+- If an ancestor moves to another parent while the file has an intent, the index keeps the old path. The file itself is still refused.
 
 **Test.** `KilledMountTest`, `CutOffWriterTest`, `FailedBufferedWriteTest.TheDirectoryOfTheFileGetsNoNewName` and `WriteIntentTest`. `tests/known_issues/moved_file_of_killed_mount_is_published.py` expects the last failure.

@@ -427,6 +427,8 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation, const Rena
   SF_CO_RETURN_IF_ERROR(
       CheckEntryVersion(GetEntryVersion(replaced), request.expected_target, request.target));
   DeleteEntry(operation, source);
+  if (target.parent != source.parent && IsRecordedName(file, source))
+    SF_CO_RETURN_IF_ERROR(co_await MoveWriteIntents(operation, file, file.id, target.parent));
   MoveLink(operation, file, source, target);
   LinkFile(operation, file, target);
   if (request.caller) reply.directory = TouchDirectory(operation, std::move(parent));

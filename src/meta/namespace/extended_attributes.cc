@@ -185,7 +185,7 @@ Task<Status> CopyExtendedAttributes(Operation& operation, const FileInfo& origin
                          co_await ReadUserAttributes(operation, original.id));
   ++copy.user_attribute_version;
   operation.Write(kUserAttributes.GetKey(copy.id), attributes);
-  co_return co_await CopyDeadWriteIntent(operation, original, copy.id);
+  co_return co_await MoveWriteIntents(operation, original, copy.id, original.parent);
 }
 
 }  // namespace stripeflow::meta

@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint32_t kPageSize = 512;
 // The index has no entry for a file below more directories.
 constexpr std::size_t kMaxIndexedDepth = 64;
+constexpr std::size_t kMaxCopyCount = 4;  // Of one file, while it has an intent.
 constexpr const char* kDeadIntentCause = "its mount has not finished it";
 
 struct IntentRecord {
@@ -66,15 +67,17 @@ Task<Result<std::map<FileId, std::string>>> ReadIndexPrefixes(Operation& operati
   co_return prefixes;
 }
 
-// Buffers the keys of an intent. `prefixes` are from ReadIndexPrefixes.
-void WriteIntent(Operation& operation, const IndexRecord& location, SessionId session,
-                 const std::map<FileId, std::string>& prefixes) {
+// Buffers the keys of an intent, and returns its `index_key`. `prefixes` are from
+// ReadIndexPrefixes.
+std::string WriteIntent(Operation& operation, const IndexRecord& location, SessionId session,
+                        const std::map<FileId, std::string>& prefixes) {
   IntentRecord intent{session};
   if (const auto prefix = prefixes.find(location.parent); prefix != prefixes.end()) {
     intent.index_key = fmt::format("{}{:016x}", prefix->second, location.id);
     operation.Write(intent.index_key, location);
   }
   operation.Write(kIntents.GetKey(location.file, location.id), intent);
+  return intent.index_key;
 }
 
 // Calls `visit` with each page of `range`.
@@ -178,8 +181,8 @@ Task<Result<bool>> AdmitAdditions(SpaceLimiter& space, Operation& operation,
   co_return space.CheckFreeSpace(WriteClass::kChange).ok();
 }
 
-// Deletes each key of `page` for which the key that `get_required_key` returns is missing. Neither
-// kind of key ever comes back.
+// Deletes each unchanged key of `page` for which the key that `get_required_key` returns is
+// missing.
 Task<Status> DeleteUnreferencedKeys(KeyValueStore& store,
                                     Result<std::string> (*get_required_key)(const KeyValue&),
                                     const std::vector<KeyValue>& page) {
@@ -263,8 +266,19 @@ Task<Result<UpdateWriteIntentsReply>> UpdateWriteIntents(SpaceLimiter& space, Op
   std::vector<IndexRecord> additions;
   std::set<FileId> directories;
   for (const auto& [id, change] : last_changes) {
-    const std::string key = kIntents.GetKey(change.file, id);
+    std::string key = kIntents.GetKey(change.file, id);
     SF_CO_ASSIGN_OR_RETURN(auto intent, co_await operation.Read<IntentRecord>(key));
+    // The intent has moved to the copy that has replaced its file.
+    FileId file_id = change.file;
+    for (std::size_t count = 0;
+         count < kMaxCopyCount && !intent.exists() && !added_ids.contains(id); ++count) {
+      SF_CO_ASSIGN_OR_RETURN(const auto copy,
+                             co_await operation.Read<FileId>(kMigratedFiles.GetKey(file_id)));
+      if (!copy.exists()) break;
+      file_id = copy.value;
+      key = kIntents.GetKey(file_id, id);
+      SF_CO_ASSIGN_OR_RETURN(intent, co_await operation.Read<IntentRecord>(key));
+    }
     if (change.action == WriteIntentAction::kRemove) {
       if (intent.exists()) operation.Delete(key);
       if (!intent.value.index_key.empty()) operation.Delete(intent.value.index_key);
@@ -334,14 +348,26 @@ Task<Result<bool>> ClearWriteIntents(Operation& operation, const FileInfo& file)
   co_return true;
 }
 
-Task<Status> CopyDeadWriteIntent(Operation& operation, const FileInfo& original, FileId copy) {
-  SF_CO_ASSIGN_OR_RETURN(const auto cause, co_await DescribeDeadWriteIntent(operation, original));
-  if (!cause) co_return Status();
-  std::set<FileId> directories = {original.parent};
+Task<Status> MoveWriteIntents(Operation& operation, const FileInfo& file, FileId id,
+                              FileId parent) {
+  if (!MayHaveIntents(file)) co_return Status();
+  const KeyRange range = kIntents.GetChildRange(file.id, kPageSize);
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(operation.store(), range));
+  if (page.entries.empty()) co_return Status();
+  std::set<FileId> directories = {parent};
   SF_CO_ASSIGN_OR_RETURN(const auto prefixes,
                          co_await ReadIndexPrefixes(operation, std::move(directories)));
-  WriteIntent(operation, {.file = copy, .id = copy, .parent = original.parent}, /*session=*/0,
-              prefixes);
+  for (const KeyValue& entry : page.entries) {
+    SF_CO_ASSIGN_OR_RETURN(const IntentRecord intent, DecodeValue<IntentRecord>(entry));
+    const IndexRecord location{id, kIntents.ParseId(entry.key, 1), parent};
+    operation.Watch(entry.key, entry.revision);
+    if (id != file.id) operation.Delete(entry.key);
+    const std::string index_key = WriteIntent(operation, location, intent.session, prefixes);
+    if (!intent.index_key.empty() && intent.index_key != index_key)
+      operation.Delete(intent.index_key);
+  }
+  // One transaction has no room for further intents, so the copy counts as incomplete.
+  if (page.has_more && id != file.id) WriteIntent(operation, {id, id, parent}, 0, prefixes);
   co_return Status();
 }
 

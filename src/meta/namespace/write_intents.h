@@ -43,8 +43,9 @@ Task<Result<std::optional<std::string>>> DescribeDeadWriteIntent(Operation& oper
                                                                  const FileInfo& file);
 // Deletes all intents of `file`, and returns whether it had any.
 Task<Result<bool>> ClearWriteIntents(Operation& operation, const FileInfo& file);
-// Gives `copy`, which takes the name of `original`, a dead intent if that has one.
-Task<Status> CopyDeadWriteIntent(Operation& operation, const FileInfo& original, FileId copy);
+// Gives the intents of `file` to `id` in the directory `parent`. That is the file after a rename,
+// or the copy that replaces it.
+Task<Status> MoveWriteIntents(Operation& operation, const FileInfo& file, FileId id, FileId parent);
 
 // Deletes the intents of deleted files, and the index entries of deleted intents.
 Task<Status> DeleteObsoleteWriteIntents(KeyValueStore& store);

@@ -1,4 +1,6 @@
 #include "meta/active_format.h"
+#include "meta_client/meta_session.h"
+#include "protocol/migration_messages.h"
 #include "protocol/write_intent_messages.h"
 #include "unit/meta/meta_fixture.h"
 
@@ -62,6 +64,27 @@ TEST_F(WriteIntentTest, AnAbandonmentAfterATruncateStoresNothing) {
   Apply(kAdd);
   ASSERT_TRUE(CommitTruncate(*LookUp("/job/rank/file"), 0).ok());
   EXPECT_THAT(Apply(kAbandon), IsEmpty());
+  EXPECT_EQ(Rename("/job", "/state"), 0);
+}
+
+TEST_F(WriteIntentTest, ItFollowsTheFileIntoItsCopy) {
+  Apply(kAdd);
+  const ReplaceFileRequest replacement{.original = file_, .copy = Create("/copy")->id};
+  ASSERT_EQ(GetCode(replacement), 0);
+  EXPECT_EQ(Rename("/job/rank/file", "/state"), EIO);
+  EXPECT_EQ(Rename("/job", "/state"), EIO);
+  EXPECT_EQ(GetCode(UpdateWriteIntentsRequest{.changes = {{file_.id, kIntentId, kRemove}}}), 0);
+  EXPECT_EQ(CountIntentKeys(), 0);
+}
+
+TEST_F(WriteIntentTest, ItFollowsTheFileIntoAnotherDirectory) {
+  MetaSession session(client_->meta);
+  const SessionId id = *RunTask(session.Open(GetDeadline()));
+  ASSERT_EQ(GetCode(UpdateWriteIntentsRequest{id, 1, {{file_.id, kIntentId, kAdd}}}), 0);
+  ASSERT_TRUE(Create("/next", FileType::kDirectory).ok());
+  ASSERT_EQ(Rename("/job/rank/file", "/next/file"), 0);
+  ASSERT_TRUE(RunTask(session.Close(GetDeadline())).ok());
+  EXPECT_EQ(Rename("/next", "/state"), EIO);
   EXPECT_EQ(Rename("/job", "/state"), 0);
 }
 
