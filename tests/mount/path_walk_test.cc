@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "cluster/port_reservation.h"
+#include "mount/support/counted_calls.h"
 #include "mount/support/relayed_mount.h"
 
 namespace stripeflow::test {
@@ -19,19 +19,17 @@ namespace fs = std::filesystem;
   return GetErrno(::syscall(number, base, path, third, fourth, 0L, 0L));
 }
 
-class PathWalkTest : public MountFixture {
+class PathWalkTest : public CountedCallsFixture {
  protected:
   void SetUp() override {
-    MountFixture::SetUp();
-    cluster().Stop(Meta(0));
-    cluster().Start(Meta(0), {"--metrics-listen", metrics_address_});
+    CountedCallsFixture::SetUp();
     fs::create_directories(GetPath("a/b/c/d/e"));
   }
 
   int CountLookups(const std::function<void()>& work) const {
-    const int earlier_count = GetLookupCount();
+    const int earlier_count = GetCallCount("lookup");
     work();
-    return GetLookupCount() - earlier_count;
+    return GetCallCount("lookup") - earlier_count;
   }
   // The mount then answers all lookups of `path` from memory.
   void WaitForLease(const std::string& path) const {
@@ -41,16 +39,6 @@ class PathWalkTest : public MountFixture {
     };
     ASSERT_TRUE(WaitUntil([&] { return CountLookups(check_path) < kCallCount / 2; }));
   }
-
- private:
-  int GetLookupCount() const {
-    const std::string name = R"(meta_call_latency_seconds_count{call="lookup"} )";
-    const std::string text =
-        RunCommand({"curl", "--silent", "--noproxy", "*", metrics_address_ + "/metrics"}).output;
-    return std::stoi(text.substr(text.find(name) + name.size()));
-  }
-
-  const std::string metrics_address_ = GetValue(PortReservation().ReserveAddresses(1)).front();
 };
 
 TEST_F(PathWalkTest, ACreateAndARenameMakeFewLookupsAtAnyDepth) {
