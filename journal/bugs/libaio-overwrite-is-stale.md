@@ -9,6 +9,8 @@ The tester proposed to take each request whose thread does not wait for a positi
 
 **Cost, counted.** One barrier for each extending write of the library to an inode that is not inflated.
 
-**What remains.** After another host's extension, or beside another write in progress, the old size stays ambiguous until the periodic barrier.
+A later such test got the same error after `sendfile` had ended the inflation and another host had extended the file. The mount now runs the barrier before it answers that host's notice, which delays the extension by as much.
 
-**Test.** `Preloaded.Interfaces/AsyncIoTest.AWriterWithAFileSizeLimitOverwritesTheStartOfItsLastWrite`.
+**What remains.** On a host that appends, beside another write in progress, or if the mount learns of the extension by a poll, the old size stays ambiguous until the periodic barrier.
+
+**Test.** `Preloaded.Interfaces/AsyncIoTest.AWriterWithAFileSizeLimitOverwritesTheStartOfItsLastWrite` and `AWriteAfterSendfileOverwritesTheExtensionOfAnotherHost`.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
@@ -131,6 +132,20 @@ TEST_P(AsyncIoTest, AWriterWithAFileSizeLimitOverwritesTheStartOfItsLastWrite) {
     return 0;
   });
   EXPECT_EQ(writer.Wait(), 0);
+}
+
+// sendfile of the file's end ends the inflation.
+TEST_P(AsyncIoTest, AWriteAfterSendfileOverwritesTheExtensionOfAnotherHost) {
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  WriteAt(other, 0, "-");
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  const FileDescriptor copy = OpenFile(cluster().GetScratchPath("copy"));
+  ASSERT_EQ(::sendfile(copy.get(), OpenFile(GetPath("file"), O_RDONLY).get(), nullptr, 10), 1);
+  CallQueue queue(GetParam());
+  WriteAt(other, 1, "old");
+  queue.SubmitWrite(file, 1, "new"sv);
+  EXPECT_EQ(queue.WaitForResult(), 3);
+  EXPECT_EQ(ReadAt(other, 0, 10), "-new");
 }
 
 // With io_uring, the server answers before the mount's next periodic check of the process.

@@ -71,14 +71,6 @@ Task<Status> ReadIntoBuffer(Shard& shard, Request& request, EngineFilePtr file, 
   co_return ReplyTransfer(shard, request, transfer, size);
 }
 
-// Until a barrier, an asynchronous write at an earlier size of the inode may be an append.
-Task<> ForgetEarlierSizes(KernelSize& kernel_size) {
-  // A running barrier may have had its answer already.
-  co_await kernel_size.WaitForBarrier();
-  kernel_size.StartBarrierIfNeeded();
-  co_await kernel_size.WaitForBarrier();
-}
-
 Task<Status> FinishWrite(Shard& shard, Request& request, Transfer transfer) {
   FileNode& node = *shard.files().GetHandle(transfer.handle_id).node;
   const auto update_guard = UpdatePagesUnlessReplied(shard, request, node, transfer.extent());
@@ -87,7 +79,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, Transfer transfer) {
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
   co_await node.backing.RaiseSize();
   co_await node.kernel_size.PrepareIoctlWriteReply(transfer.extent());
-  if (shard.mount().async_io() != nullptr) co_await ForgetEarlierSizes(node.kernel_size);
+  if (shard.mount().async_io() != nullptr) co_await node.kernel_size.RunBarrierIfNeeded();
   co_return ReplyTransfer(shard, request, transfer, transfer.message.size);
 }
 

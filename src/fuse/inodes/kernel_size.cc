@@ -421,6 +421,13 @@ Task<> KernelSize::WaitForBarrier() {
   }
 }
 
+Task<> KernelSize::RunBarrierIfNeeded() {
+  // A running barrier may have had its answer already.
+  co_await WaitForBarrier();
+  StartBarrierIfNeeded();
+  co_await WaitForBarrier();
+}
+
 bool KernelSize::DoWritersAllowInflation() const {
   return (!is_inflation_forbidden_ || MayInflateDespiteAppends()) && !is_inflation_postponed_ &&
          !IsLoneWriterLimited();

@@ -165,6 +165,10 @@ class KernelSize {
   void StartBarrierIfNeeded();
   void StartBarrier();
   Task<> WaitForBarrier();
+  // Until a barrier, an asynchronous write at an earlier size of the inode may be an append.
+  Task<> RunBarrierIfNeeded();
+  // Whether the inode has such sizes, although the host is not known to append.
+  bool HasAmbiguousSizes() const { return !recent_sizes_.empty() && !is_inflation_forbidden_; }
 
  private:
   enum class Update : std::uint8_t { kNone, kRaise, kRefresh };

@@ -84,6 +84,9 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
     node->RecordSizeNotice();
     co_await CoverSizeChange(node);
   }
+  // The barrier of an appending host could wait for the append lock, which the writer holds.
+  if (!pages && shard_.mount().async_io() != nullptr && node->kernel_size.HasAmbiguousSizes())
+    co_await node->kernel_size.RunBarrierIfNeeded();
   if (!pages) co_return;
   if (pages->size == 0) co_return co_await node->pages.Discard(*pages, std::move(extend_timeout));
   co_await node->mapped_pages.ApplyNotice(ConvertToFileRange(node->layout, server, *pages), server,
