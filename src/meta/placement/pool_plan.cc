@@ -30,32 +30,52 @@ std::size_t CountUsableDomains(const DomainMap& domains) {
                                [](const auto& entry) { return entry.second.usable_count != 0; });
 }
 
-std::size_t ChoosePoolCount(const DomainMap& domains, const PoolLimits& limits) {
+struct PoolSize {
+  void AddDomain(const Domain& domain) {
+    domain_count += domain.usable_count != 0 ? 1 : 0;
+    server_count += domain.usable_count;
+  }
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang 14 misreads the generated comparison with 0.
+  auto operator<=>(const PoolSize&) const = default;
+
+  std::size_t domain_count = 0;
   std::size_t server_count = 0;
-  for (const auto& entry : domains) server_count += entry.second.usable_count;
-  const std::size_t count = std::min(CountUsableDomains(domains) / limits.min_domain_count,
-                                     server_count / limits.min_server_count);
-  return std::clamp<std::size_t>(count, 1, kMaxPoolCount);
+};
+
+std::vector<PoolSize> MeasurePools(const DomainMap& domains, std::size_t pool_count) {
+  std::vector<PoolSize> sizes(pool_count);
+  for (const auto& [id, domain] : domains) {
+    if (domain.pools != 0) sizes[std::countr_zero(domain.pools)].AddDomain(domain);
+  }
+  return sizes;
+}
+
+bool HaveMinSize(const std::vector<PoolSize>& sizes, const PoolLimits& limits) {
+  return std::ranges::all_of(sizes, [&](const PoolSize& size) {
+    return size.domain_count >= limits.min_domain_count &&
+           size.server_count >= limits.min_server_count;
+  });
+}
+
+void AddToSmallestPool(Domain& domain, std::vector<PoolSize>& sizes) {
+  const auto smallest = std::ranges::min_element(sizes);
+  domain.pools = MakePoolSet(static_cast<PoolId>(smallest - sizes.begin()));
+  smallest->AddDomain(domain);
 }
 
 // Gives each new domain the smallest pool. Returns false if the pools must be formed again, because
-// a domain is in two, or drains have halved one.
+// a domain is in two, or one has at most half of a limit.
 bool ExtendPools(DomainMap& domains, std::size_t pool_count, const PoolLimits& limits) {
-  std::vector<std::size_t> sizes(pool_count);
-  for (const auto& [id, domain] : domains) {
-    if (std::popcount(domain.pools) > 1) return false;
-    if (domain.pools != 0 && domain.usable_count != 0) ++sizes[std::countr_zero(domain.pools)];
-  }
+  const auto is_split = [](const auto& entry) { return std::popcount(entry.second.pools) > 1; };
+  if (std::ranges::any_of(domains, is_split)) return false;
+  std::vector<PoolSize> sizes = MeasurePools(domains, pool_count);
   for (auto& [id, domain] : domains) {
-    if (domain.pools != 0) continue;
-    const auto smallest = std::ranges::min_element(sizes);
-    domain.pools = MakePoolSet(static_cast<PoolId>(smallest - sizes.begin()));
-    if (domain.usable_count != 0) ++*smallest;
+    if (domain.pools == 0) AddToSmallestPool(domain, sizes);
   }
-  return 2 * std::ranges::min(sizes) > limits.min_domain_count;
+  return HaveMinSize(sizes, {limits.min_domain_count / 2 + 1, limits.min_server_count / 2 + 1});
 }
 
-void FormPools(DomainMap& domains, std::size_t pool_count) {
+void DivideById(DomainMap& domains, std::size_t pool_count) {
   const std::size_t domain_count = CountUsableDomains(domains);
   std::size_t index = 0;
   for (auto& [id, domain] : domains) {
@@ -65,6 +85,29 @@ void FormPools(DomainMap& domains, std::size_t pool_count) {
   }
 }
 
+void DivideBySize(DomainMap& domains, std::size_t pool_count) {
+  std::vector<Domain*> ordered_domains;
+  for (auto& [id, domain] : domains) ordered_domains.push_back(&domain);
+  std::ranges::stable_sort(ordered_domains, std::greater(), &Domain::usable_count);
+  std::vector<PoolSize> sizes(pool_count);
+  for (Domain* domain : ordered_domains) AddToSmallestPool(*domain, sizes);
+}
+
+// Forms as many pools as can each reach both limits, and returns their number.
+std::size_t FormPools(DomainMap& domains, const PoolLimits& limits) {
+  std::size_t server_count = 0;
+  for (const auto& entry : domains) server_count += entry.second.usable_count;
+  for (std::size_t count = std::min({CountUsableDomains(domains) / limits.min_domain_count,
+                                     server_count / limits.min_server_count, kMaxPoolCount});
+       count > 1; --count) {
+    for (const auto divide : {DivideById, DivideBySize}) {
+      divide(domains, count);
+      if (HaveMinSize(MeasurePools(domains, count), limits)) return count;
+    }
+  }
+  return 1;
+}
+
 }  // namespace
 
 std::optional<PoolPlan> PlanPools(const ClusterView& view, const PoolLimits& limits) {
@@ -72,22 +115,28 @@ std::optional<PoolPlan> PlanPools(const ClusterView& view, const PoolLimits& lim
   const std::vector<PoolSet> old_links =
       view.pool_links.empty() ? MakeUnlinkedPools(1) : view.pool_links;
   DomainMap domains = ListDomains(view);
-  const std::size_t pool_count = ChoosePoolCount(domains, limits);
+  DomainMap extended_domains = domains;
+  std::size_t pool_count = FormPools(domains, limits);
+  // A merger would join the pools' failure budgets, so a few drains cause none.
+  if (pool_count <= old_links.size() && ExtendPools(extended_domains, old_links.size(), limits)) {
+    domains = std::move(extended_domains);
+    pool_count = old_links.size();
+  }
   if (pool_count == 1) return old_links.size() == 1 ? std::nullopt : std::optional(PoolPlan());
-  if (pool_count != old_links.size() || !ExtendPools(domains, pool_count, limits))
-    FormPools(domains, pool_count);
 
   const ClusterDomains cluster_domains(view);
   PoolPlan plan{.links = MakeUnlinkedPools(pool_count)};
   std::vector<PoolSet> successors(old_links.size());  // By old pool: where its servers are now.
-  bool has_changed = pool_count != old_links.size();
+  plan.moves_servers = pool_count != old_links.size();
+  bool has_new_server = false;
   for (const ServerInfo& server : view.servers) {
     const PoolSet pools = domains[cluster_domains.GetDomain(server.id)].pools;
     plan.members.push_back({server.id, static_cast<PoolId>(std::countr_zero(pools))});
-    has_changed |= plan.members.back().pool != server.pool;
+    (server.pool == kNoPool ? has_new_server : plan.moves_servers) |=
+        plan.members.back().pool != server.pool;
     if (server.pool != kNoPool) successors[server.pool] |= pools;
   }
-  if (!has_changed) return std::nullopt;
+  if (!plan.moves_servers && !has_new_server) return std::nullopt;
   for (std::size_t first = 0; first < old_links.size(); ++first) {
     for (std::size_t second = 0; second <= first; ++second) {
       if ((old_links[first] & MakePoolSet(static_cast<PoolId>(second))) != 0)

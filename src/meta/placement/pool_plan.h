@@ -16,6 +16,7 @@ struct PoolMember {
 struct PoolPlan {
   std::vector<PoolMember> members;  // By server.
   std::vector<PoolSet> links;       // As ClusterView::pool_links.
+  bool moves_servers = true;        // False if it only gives new servers their first pool.
 };
 
 // Returns the pools that should replace those of `view`, if any. Servers that may share a file in

@@ -71,6 +71,42 @@ TEST(PoolTest, AddedServersJoinWithoutALink) {
   EXPECT_EQ(view.GetPool(528), view.GetPool(504));
 }
 
+TEST(PoolTest, DomainsOfDifferentSizesFormPoolsThatReachBothLimits) {
+  ClusterView view = MakeView(31, 2);
+  AddDomains(view, 31, 7);
+  UpdatePools(view);
+  ASSERT_EQ(view.pool_links.size(), 2);
+  for (const PoolId pool : {0, 1})
+    EXPECT_GE(std::ranges::count(view.servers, pool, &ServerInfo::pool), 128);
+  EXPECT_GT(std::ranges::min(CountStripes(view, 1000)), 0);
+}
+
+TEST(PoolTest, ClusterIsNotDividedIfAPoolWouldBeTooSmall) {
+  ClusterView view = MakeView(61, 1);
+  AddDomains(view, 1, 200);
+  UpdatePools(view);
+  EXPECT_TRUE(view.pool_links.empty());
+}
+
+TEST(PoolTest, TooSmallPoolOfAnEarlierReleaseIsFormedAgain) {
+  ClusterView view = MakeView(31, 2);
+  AddDomains(view, 31, 7);
+  view.pool_links = MakeUnlinkedPools(2);
+  for (ServerInfo& server : view.servers) server.pool = server.id < 62 ? 0 : 1;
+  UpdatePools(view);
+  EXPECT_GT(std::ranges::min(CountStripes(view, 1000)), 0);
+}
+
+TEST(PoolTest, PoolsAreMergedOnlyOnceDrainsHaveHalvedOne) {
+  ClusterView view = MakeView(64, 4);
+  for (ServerId id = 0; id < 64; ++id) {
+    ASSERT_EQ(view.pool_links, MakeUnlinkedPools(2)) << "drained_count=" << id;
+    view.servers[id].is_draining = true;
+    UpdatePools(view);
+  }
+  EXPECT_TRUE(view.pool_links.empty());
+}
+
 TEST(PoolTest, ServersThatMayShareAFileStillMayAfterAnyChange) {
   simulator::Random random(1);
   ClusterView view;
