@@ -8,6 +8,9 @@ namespace stripeflow::meta {
 
 inline constexpr const char* kPoolsKey = "/stripeflow/pools";           // PoolsRecord.
 inline constexpr const char* kPoolLinksKey = "/stripeflow/pool_links";  // Vector of PoolSet.
+// The revision of kPoolsKey at which a server last changed its pool. Absent if that is the latest.
+inline constexpr const char* kPoolMoveKey = "/stripeflow/pool_move";
+inline constexpr std::uint32_t kPoolMoveFormatVersion = 9;
 // A Marker, which the creation of each file with several pools rewrites.
 inline constexpr const char* kWideFileKey = "/stripeflow/wide_file";
 

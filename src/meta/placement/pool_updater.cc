@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "meta/active_format.h"
 #include "meta/placement/placement_changes.h"
 #include "meta/placement/pool_records.h"
 #include "protocol/file_list_cursor.h"
@@ -22,6 +23,23 @@ bool HasLinks(const ClusterView& view) {
   return view.pool_links != MakeUnlinkedPools(view.pool_links.size());
 }
 
+// Returns the revision at which a server last changed its pool.
+Task<Result<Revision>> ReadMoveRevision(Operation& operation) {
+  SF_CO_ASSIGN_OR_RETURN(const auto pools, co_await operation.Read<Marker>(kPoolsKey));
+  SF_CO_ASSIGN_OR_RETURN(const auto move, co_await operation.Read<Revision>(kPoolMoveKey));
+  co_return move.exists() ? move.value : pools.revision;
+}
+
+// Call it before kPoolsKey is rewritten only for new servers.
+Task<Status> KeepMoveRevision(Operation& operation) {
+  const Status format_status = co_await CheckFormatIsActive(operation, kPoolMoveFormatVersion);
+  if (format_status.code() == EPROTONOSUPPORT) co_return Status();
+  SF_CO_RETURN_IF_ERROR(format_status);
+  SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await ReadMoveRevision(operation));
+  operation.Write(kPoolMoveKey, revision);
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> PoolUpdater::UpdateMembers() {
@@ -37,6 +55,11 @@ Task<Result<EmptyReply>> PoolUpdater::WritePlan(Operation& operation) {
   const std::optional<PoolPlan> plan = PlanPools(*view, limits_);
   if (!plan || IsRestoring(*view)) co_return EmptyReply();
   operation.Watch(kMembershipKey, view->revision);
+  if (plan->moves_servers) {
+    operation.Delete(kPoolMoveKey);
+  } else {
+    SF_CO_RETURN_IF_ERROR(co_await KeepMoveRevision(operation));
+  }
   if (plan->links.empty()) {
     operation.Delete(kPoolsKey);
     operation.Delete(kPoolLinksKey);
@@ -54,17 +77,17 @@ Task<Status> PoolUpdater::RemoveUnusedLinks() {
   Operation operation(runner_.store(), /*is_retry=*/false);
   SF_CO_RETURN_IF_ERROR(co_await operation.Read<Marker>(kWideFileKey));
   SF_CO_RETURN_IF_ERROR(co_await operation.Read<RestoreRecord>(kRestoreKey));
-  SF_CO_ASSIGN_OR_RETURN(const auto pools, co_await operation.Read<PoolsRecord>(kPoolsKey));
+  SF_CO_ASSIGN_OR_RETURN(const Revision move_revision, co_await ReadMoveRevision(operation));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
-  if (usage_.pools_revision == pools.revision && usage_.links == view->pool_links) {
+  if (usage_.move_revision == move_revision && usage_.links == view->pool_links) {
     SF_CO_ASSIGN_OR_RETURN(const bool are_links_used, co_await CheckFilesExist(usage_.files));
     if (are_links_used) co_return Status();
   }
   SF_CO_ASSIGN_OR_RETURN(const bool is_published,
-                         co_await CheckRevisionIsPublished(*view, pools.revision));
+                         co_await CheckRevisionIsPublished(*view, move_revision));
   if (!is_published) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(usage_, co_await FindUsedLinks(*view));
-  usage_.pools_revision = pools.revision;
+  usage_.move_revision = move_revision;
   const TimePoint end_time = runner_.loop().Now();
   next_listing_time_ = end_time + kListingPauseFactor * (end_time - start_time);
   if (usage_.links == view->pool_links) co_return Status();

@@ -21,7 +21,7 @@ class PoolUpdater {
  private:
   // Files that together need all of `links`.
   struct LinkUsage {
-    Revision pools_revision = 0;
+    Revision move_revision = 0;  // See kPoolMoveKey.
     std::vector<PoolSet> links;
     std::vector<FileId> files;
   };
