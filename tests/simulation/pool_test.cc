@@ -14,9 +14,16 @@ constexpr ServerId kPoolSize = 4;
 constexpr ServerId kLastServer = kServerCount - 1;
 constexpr Extent kContents = {0, 24 * kStripeSize};
 
+ClusterConfig MakeConfig(Duration rebuild_delay) {
+  ClusterConfig config{.server_count = kServerCount, .pool_limits = {kPoolSize, kPoolSize}};
+  config.rebuild_delay = rebuild_delay;
+  return config;
+}
+
 class PoolTest : public testing::Test {
  protected:
-  PoolTest() {
+  explicit PoolTest(Duration rebuild_delay = ClusterConfig().rebuild_delay)
+      : scenario_(MakeConfig(rebuild_delay)) {
     WaitForLink(false);
     for (ServerId index = 0; index < kServerCount; ++index) CreateFile(kPoolSize);
   }
@@ -45,8 +52,21 @@ class PoolTest : public testing::Test {
     const auto is_acting = [&] { return scenario_.GetView().IsActing(id); };
     ASSERT_TRUE(scenario_.RunUntil(is_acting, 1min, "expected a failover"));
   }
+  void WaitForRepair(ServerId id) {
+    const auto is_repaired = [&] {
+      return GetServer(id).GetStatus().state == ServerState::kHealthy;
+    };
+    ASSERT_TRUE(scenario_.RunUntil(is_repaired, 2min, "expected the end of the repair"));
+  }
+  // One server of each pool fails over, and a new file then links all pools.
+  void LinkPoolsBesideAbsentDisks() {
+    for (ServerId id = 0; id < kServerCount; id += kPoolSize) GetServer(id).CutPower();
+    for (ServerId id = 0; id < kServerCount; id += kPoolSize) WaitForFailover(id);
+    CreateFile(kServerCount);
+    ASSERT_TRUE(scenario_.GetView().MayShareFile(0, kLastServer));
+  }
 
-  Scenario scenario_{{.server_count = kServerCount, .pool_limits = {kPoolSize, kPoolSize}}};
+  Scenario scenario_;
   std::vector<TrackedFile*> files_;
 };
 
@@ -64,8 +84,55 @@ TEST_F(PoolTest, EmptyDiskIsRepairedWhileAnotherPoolIsDown) {
   for (ServerId id = kPoolSize; id < 2 * kPoolSize; ++id) GetServer(id).CutPower();
   GetServer(0).ReplaceDrive({});
   GetServer(0).Start();
-  const auto is_repaired = [&] { return GetServer(0).GetStatus().state == ServerState::kHealthy; };
-  EXPECT_TRUE(scenario_.RunUntil(is_repaired, 2min, "expected the end of the repair"));
+  WaitForRepair(0);
+}
+
+TEST_F(PoolTest, EmptyDiskIsRepairedBesideAbsentDisksThatShareNoFileWithIt) {
+  LinkPoolsBesideAbsentDisks();
+  GetServer(0).ReplaceDrive({});
+  GetServer(0).Start();
+  WaitForRepair(0);
+  ExpectFilesIntact();
+}
+
+TEST_F(PoolTest, WideFileGetsNoMoreAbsentSparesThanParityCovers) {
+  LinkPoolsBesideAbsentDisks();
+  const auto is_absent = [](ServerId id) { return id % kPoolSize == 0; };
+  EXPECT_EQ(std::ranges::count_if(files_.back()->handle.layout.servers, is_absent), 1);
+  ExpectFilesIntact();
+  SF_EXPECT_OK(scenario_.Run(scenario_.client().Truncate(*files_.back(), 1, kLongTimeout)));
+}
+
+TEST_F(PoolTest, CatchUpStopsWaitingForAnotherPoolOnceTheLinkEnds) {
+  CreateFile(kServerCount);
+  GetServer(0).ReplaceDrive({});
+  scenario_.RunFor(2 * scenario_.config.lease_duration);
+  GetServer(kLastServer).SetPaused(true);
+  GetServer(0).Start();
+  scenario_.RunFor(5 * scenario_.config.lease_duration);
+  ASSERT_EQ(GetServer(0).GetStatus().state, ServerState::kCatchingUp);
+  // Neither can fail over then.
+  GetServer(kLastServer - 1).SetPaused(true);
+  scenario_.RunFor(2 * scenario_.config.lease_duration);
+  DeleteLastFile();
+  WaitForRepair(0);
+}
+
+class PoolRebuildTest : public PoolTest {
+ protected:
+  PoolRebuildTest() : PoolTest(/*rebuild_delay=*/1min) {}
+};
+
+TEST_F(PoolRebuildTest, ReturnAndRebuildsInLinkedPoolsDoNotWaitForEachOther) {
+  LinkPoolsBesideAbsentDisks();
+  GetServer(0).Start();
+  WaitForRepair(0);
+  EXPECT_FALSE(scenario_.GetView().FindServer(kPoolSize)->shard.is_rebuild_due);
+  const auto are_rebuilt = [&] {
+    return std::ranges::none_of(scenario_.GetView().servers, &ServerInfo::HasAbsentDisk);
+  };
+  EXPECT_TRUE(scenario_.RunUntil(are_rebuilt, 3min, "expected the end of the rebuilds"));
+  ExpectFilesIntact();
 }
 
 TEST_F(PoolTest, StablePositionAdvancesWhileAnotherPoolLacksADisk) {
@@ -94,6 +161,19 @@ TEST_F(PoolTest, WideFileLinksItsPoolsUntilItIsDeleted) {
   DeleteLastFile();
   WaitForFailover(kLastServer);
   ExpectFilesIntact();
+}
+
+TEST_F(PoolTest, LinkEndsAlthoughAServerWasAddedBesideAnAbsentDisk) {
+  CreateFile(kServerCount);
+  GetServer(0).CutPower();
+  WaitForFailover(0);
+  for (int index = 0; index < 2; ++index) {
+    scenario_.AddServer();
+    scenario_.RunFor(5 * kHeartbeatInterval);
+    ASSERT_NE(scenario_.GetView().GetPool(kServerCount + index), kNoPool);
+  }
+  DeleteLastFile();
+  WaitForLink(false);
 }
 
 TEST_F(PoolTest, WideFileSurvivesTheLossOfADiskInEachPoolInTurn) {

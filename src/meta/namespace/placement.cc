@@ -83,6 +83,7 @@ bool MayBecomeUsable(const ServerInfo& server) {
 // failed over counts as a loss in the file, and is added only if later writes may need its domain.
 void AddAbsentSpares(const ClusterView& view, std::size_t set_size, Layout& layout) {
   const PoolSet pools = GetPools(view, layout);
+  std::vector<ServerId> absent_disks;
   for (const ServerInfo& server : view.servers) {
     if (!MayBecomeUsable(server)) continue;
     // A truncate needs every spare, and would wait for this one without a limit.
@@ -94,7 +95,13 @@ void AddAbsentSpares(const ClusterView& view, std::size_t set_size, Layout& layo
         domain_count < GetMinDomainCount(view) && CountDomains(view, layout) > domain_count;
     const bool fills_spare = server.IsActing() && layout.servers.size() <= set_size &&
                              (pools & MakePoolSet(server.pool)) != 0;
-    if (!adds_missing_domain && !fills_spare) layout.servers.pop_back();
+    if (server.HasAbsentDisk()) absent_disks.push_back(server.id);
+    // Each pool may have absent disks of its own.
+    if ((adds_missing_domain || fills_spare) &&
+        Placement(view, layout).CountDomains(absent_disks) <= GetLossBudget(view))
+      continue;
+    layout.servers.pop_back();
+    std::erase(absent_disks, server.id);
   }
 }
 

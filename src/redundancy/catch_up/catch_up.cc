@@ -151,6 +151,12 @@ std::optional<ServerId> CatchUp::FindUnscannedPeer(const Layout& layout) const {
   return found;
 }
 
+// A server is removed from the cluster only when no file has it in its server set.
+bool CatchUp::MayShareFile(ServerId peer) const {
+  return context_.peers.Contains(peer) &&
+         context_.peers.view().MayShareFile(context_.server_id(), peer);
+}
+
 Task<> CatchUp::Run() {
   co_await SleepFor(context_.loop, 0s);  // The host may still be under construction.
   if (context_.GetRecordLoss()) {
@@ -229,8 +235,8 @@ Task<> CatchUp::FinishScan(ServerId peer) {
 Task<Status> CatchUp::CheckFragments(ServerId peer, Duration timeout) {
   if (!unchecked_peers_ || !unchecked_peers_->contains(peer)) co_return Status();
   const Semaphore::Permit permit = co_await check_permits_.Acquire();
-  if (!context_.peers.Contains(peer)) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, losses_.CheckScanNeeded(peer));
+  if (!MayShareFile(peer)) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, co_await losses_.CheckScanNeeded(peer));
   if (!needs_scan) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(const ScanReply reply, co_await FetchScanSummary(context_, peer, timeout));
   if (reply.may_have_members || reply.loss) {
@@ -250,13 +256,14 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
                                 Duration timeout) {
   const PendingRepair& order = *context_.options.repair_order;
   const Semaphore::Permit permit = co_await scan_permits_.Acquire();
-  // A server is removed from the cluster only when no file has it in its server set.
-  while (cursor && context_.peers.Contains(peer)) {
+  while (cursor) {
+    // The files that both had are deleted, and need their tombstones before any read.
+    if (!MayShareFile(peer)) co_return co_await context_.host.SyncFileEvents();
     if (losses_.HasAbsentDisk(peer)) {
       SF_CO_RETURN_IF_ERROR(co_await losses_.RemoveRepairedPeers(peer, timeout));
-      if (!context_.peers.Contains(peer)) break;
+      if (!MayShareFile(peer)) continue;
     }
-    SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, losses_.CheckScanNeeded(peer));
+    SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, co_await losses_.CheckScanNeeded(peer));
     if (!needs_scan) {
       const ServerInfo info = *context_.peers.view().FindServer(peer);
       if (!info.shard.is_rebuilt || !info.deferred_loss) break;

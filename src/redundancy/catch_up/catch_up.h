@@ -46,6 +46,7 @@ class CatchUp {
   Task<Status> WaitWhileScansAdvance(TimePoint deadline, CatchUpScope scope);
   Task<Status> LoadRanges(FileId file, std::vector<Extent> ranges);
   Status MakeWaitError(ServerId peer) const;
+  bool MayShareFile(ServerId peer) const;
   Task<> Run();
   // Calls ReportUnreachablePeers while the scans make no progress.
   Task<> ReportStalls();

@@ -5,9 +5,23 @@
 
 namespace stripeflow {
 
+Task<Result<bool>> PeerLosses::CheckScanNeeded(ServerId peer) {
+  if (const Result<bool> needs_scan = DecideScan(peer); needs_scan.ok()) co_return needs_scan;
+  // One listing serves the scans of all absent peers.
+  std::set<ServerId> servers = absent_peers_;
+  for (const ServerId id : ListLossyServers(peer)) servers.insert(id);
+  for (const ServerId id : context_.peers.ListLinkedIds(context_.server_id())) {
+    if (HasAbsentDisk(id)) servers.insert(id);
+  }
+  SF_CO_RETURN_IF_ERROR(co_await survey_.ListServerSets(std::move(servers)));
+  if (!context_.peers.Contains(peer))
+    co_return MakeError(kRetryError, "server={} is removed", peer);
+  co_return DecideScan(peer);
+}
+
 // An absent disk uses up the fault budget, so a disk at its published position need not wait for
 // it.
-Result<bool> PeerLosses::CheckScanNeeded(ServerId peer) {
+Result<bool> PeerLosses::DecideScan(ServerId peer) {
   const ClusterView& view = context_.peers.view();
   const ServerInfo& info = *view.FindServer(peer);
   if (info.is_awaited && context_.HasStaleDisk()) return true;
@@ -30,13 +44,13 @@ Result<bool> PeerLosses::CheckScanNeeded(ServerId peer) {
     std::vector<ServerId> servers = ListLossyServers(peer);
     std::ranges::copy_if(absent_peers_, std::back_inserter(servers),
                          std::bind_front(&PeerLosses::HasAbsentDisk, this));
-    if (!IsLossCoveredInAllFiles(view, servers)) {
+    if (!survey_.IsLossCovered(peer, servers)) {
       return MakeError(kRetryError,
                        "the disk of server={} is absent, and servers=[{}] lack records", peer,
                        fmt::join(servers, ","));
     }
     servers.insert(servers.end(), absent_peers_.begin(), absent_peers_.end());
-    if (!IsLossCoveredInAllFiles(view, servers)) RescanAbsentPeers();
+    if (!survey_.IsLossCovered(peer, servers)) RescanAbsentPeers();
   }
   absent_peers_.insert(peer);
   return false;
@@ -68,7 +82,7 @@ Task<Status> PeerLosses::RemoveRepairedPeers(ServerId peer, Duration timeout) {
     if (CountLostDomainsInAnyFile(view, std::array{earlier_peer, peer}) == 1) continue;
     std::vector<ServerId> servers = ListLossyServers(peer);
     servers.insert(servers.end(), absent_peers_.begin(), absent_peers_.end());
-    if (IsLossCoveredInAllFiles(view, servers)) break;
+    if (survey_.IsLossCovered(peer, servers)) break;
     SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await QueryLostRecords(earlier_peer, timeout));
     if (!is_lossy) lossy_peers_.erase(earlier_peer);
   }

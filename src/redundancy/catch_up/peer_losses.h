@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 
+#include "redundancy/catch_up/server_set_survey.h"
 #include "redundancy/context.h"
 #include "redundancy/repair/damage_marker.h"
 
@@ -17,11 +18,14 @@ class PeerLosses {
   // `has_returned` is as in CatchUp. `rescan_peers` gets skipped peers once a further loss needs
   // their scans.
   PeerLosses(RedundancyContext& context, bool has_returned, RescanFunction rescan_peers)
-      : context_(context), has_returned_(has_returned), rescan_peers_(std::move(rescan_peers)) {}
+      : context_(context),
+        has_returned_(has_returned),
+        rescan_peers_(std::move(rescan_peers)),
+        survey_(context) {}
 
   const LossMap& lossy_peers() const { return lossy_peers_; }
   // kRetryError if the scan must wait for the peer's disk.
-  Result<bool> CheckScanNeeded(ServerId peer);
+  Task<Result<bool>> CheckScanNeeded(ServerId peer);
   // Like ServerInfo::HasAbsentDisk, but also without failover after a restore.
   bool HasAbsentDisk(ServerId peer) const;
   Task<Status> AddLossyPeer(ServerId peer, const RecordLoss& loss, Duration timeout);
@@ -31,6 +35,8 @@ class PeerLosses {
   void RescanAbsentPeers() { rescan_peers_(std::exchange(absent_peers_, {})); }
 
  private:
+  // CheckScanNeeded with what `survey_` knows already.
+  Result<bool> DecideScan(ServerId peer);
   // Whether the peers may describe fragments of this shard that the disk lacks.
   bool NeedsAllDescriptors() const { return has_returned_ || context_.GetRecordLoss(); }
   // Returns `peer` and the servers that are known to have lost records, which may include this one.
@@ -43,6 +49,7 @@ class PeerLosses {
   RedundancyContext& context_;
   const bool has_returned_;
   RescanFunction rescan_peers_;
+  ServerSetSurvey survey_;
   LossMap lossy_peers_;
   std::set<ServerId> absent_peers_;  // Their scans were skipped.
 };

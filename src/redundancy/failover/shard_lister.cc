@@ -281,6 +281,7 @@ Task<> ShardLister::CheckPartition(ServerId server) {
   const ClusterView& view = peers_.view();
   const auto is_left_out_too = [&](const ServerInfo& other) {
     if (other.id != shard_ && view.ShareFailureDomain(other.id, server)) return false;
+    if (!view.MayShareFile(shard_, other.id)) return false;
     return other.HasAbsentDisk() ||
            (queues_.contains(other.id) && queues_[other.id].is_unreachable);
   };
