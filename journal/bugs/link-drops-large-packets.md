@@ -1,4 +1,4 @@
-# A link between two servers that drops only large packets stops a repair (open)
+# A link between two servers that drops only large packets stopped a repair
 
 **Found by** an independent model-run test of the core.
 
@@ -15,4 +15,9 @@ so all three variants were dropped.
 | When an open connection is silent for a quarter of a lease | A slow disk's share of the writes fell below its limit, in 1 of 12 seeds. |
 | The same, for half a lease | Reads around a slow link fell to 35% and 61% of their rate in two seeds, where 70% is required. |
 
-**Test.** `ServerPartitionTest.ServerOnAnEmptyDiskServesReadsBesideALinkThatDropsLargePackets`, an expected failure.
+**Fix.** A server probes a connection that has been silent for a quarter of a lease, and replaces it as a client does. Two such stalls lead to [small segments](small-mtu-to-server-never-fails-over.md).
+With real processes, the repair of an empty disk then took 35 s, and had not ended after 90 s before (one run).
+
+**Cost.** One small probe for each silent quarter of a lease.
+
+**Test.** `ServerPartitionTest.ServerOnAnEmptyDiskServesReadsBesideALinkThatDropsLargePackets`

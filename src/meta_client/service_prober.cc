@@ -50,7 +50,7 @@ Task<> ServiceProber::SendProbe(std::size_t index) {
   state.send_time = loop_.Now();
   const GetRequestEpochRequest probe;
   const auto reply = co_await channel.Call(probe, state.send_time + kProbeTimeout);
-  if (reply.status().code() == ETIMEDOUT) channel.Disconnect("no reply");
+  if (reply.status().code() == ETIMEDOUT) channel.DisconnectStalled("no reply");
   state.is_probing = false;
   state.ended_send_time = state.send_time;
   state.latency = loop_.Now() - state.send_time;

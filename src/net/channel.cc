@@ -9,6 +9,9 @@ namespace {
 
 // As long as the kernel waits for a silent peer. Connector shortens the wait after an outage.
 constexpr Duration kHandshakeTimeout = 60s;
+// The stalls of two connections count as consecutive within this time, and new connections then
+// have small segments for as long.
+constexpr Duration kStallMemoryDuration = 2min;
 // Requests for a peer that does not read are dropped with the connection at this size.
 constexpr std::size_t kMaxBacklogSize = 64 * kMiB;
 
@@ -117,9 +120,20 @@ class Channel::Implementation final : public Connection::Handler {
 
   SendQueue& GetSendQueue() { return connection_ ? connection_->send_queue() : early_frames_; }
 
+  // One stall is common after a partition. A peer that is paused or cut off finishes no handshake,
+  // so it causes no second one.
+  void RecordStall() {
+    if (state_ != State::kOpen) return;
+    const TimePoint expiry = loop_.Now() + kStallMemoryDuration;
+    if (loop_.Now() < std::exchange(stall_expiry_, expiry)) small_segments_expiry_ = expiry;
+  }
+
   void Connect() {
     if (state_ != State::kDisconnected) return;
-    connector_ = std::make_unique<Connector>(loop_, network_, address_, *this, batcher_);
+    const SegmentLimit segment_limit =
+        loop_.Now() < small_segments_expiry_ ? SegmentLimit::kSmall : SegmentLimit::kPathMtu;
+    connector_ =
+        std::make_unique<Connector>(loop_, network_, address_, segment_limit, *this, batcher_);
     if (const Status status = connector_->Start(); !status.ok()) return OnFailure(status);
     state_ = State::kAwaitingChallenge;
     handshake_timer_.StartAfter(kHandshakeTimeout,
@@ -204,6 +218,8 @@ class Channel::Implementation final : public Connection::Handler {
   Mac expected_proof_{};
   Status last_error_;
   std::uint64_t failure_count_ = 0;
+  TimePoint stall_expiry_ = TimePoint::min();
+  TimePoint small_segments_expiry_ = TimePoint::min();
 
   std::map<StreamId, StreamHandler*> streams_;
   StreamId last_stream_id_ = 0;
@@ -239,6 +255,11 @@ void Channel::SetAddress(const std::string& address) {
 
 void Channel::Disconnect(const std::string& reason) {
   if (implementation_->connector_) implementation_->OnFailure({ENOTCONN, reason});
+}
+
+void Channel::DisconnectStalled(const std::string& reason) {
+  implementation_->RecordStall();
+  Disconnect(reason);
 }
 
 std::optional<ServiceIdentity> Channel::GetIdentity() const {

@@ -59,8 +59,11 @@ class Channel {
   const std::string& address() const;
   // Fails the connection and its streams if `address` differs from the current one.
   void SetAddress(const std::string& address);
-  // Fails the connection and its streams, for a peer that appears unresponsive.
+  // Fails the connection and its streams.
   void Disconnect(const std::string& reason);
+  // The same for a connection that has left a probe unanswered. If its predecessor has just done so
+  // too, the link may drop large packets, so the next connection has SegmentLimit::kSmall.
+  void DisconnectStalled(const std::string& reason);
   // The peer of the current connection, once the handshake has finished.
   std::optional<ServiceIdentity> GetIdentity() const;
   Task<Result<ServiceIdentity>> WaitUntilConnected(TimePoint deadline);

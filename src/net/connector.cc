@@ -42,10 +42,12 @@ class Connector::Attempt final : public Connection::Handler {
 };
 
 Connector::Connector(EventLoop& loop, Network& network, std::string address,
-                     Connection::Handler& handler, TransferBatcher* batcher)
+                     SegmentLimit segment_limit, Connection::Handler& handler,
+                     TransferBatcher* batcher)
     : loop_(loop),
       network_(network),
       address_(std::move(address)),
+      segment_limit_(segment_limit),
       handler_(handler),
       batcher_(batcher) {}
 
@@ -53,7 +55,7 @@ Connector::~Connector() = default;
 
 Status Connector::StartAttempt() {
   restart_timer_.StartAfter(kRestartInterval, [this] { RestartSecondAttempt(); });
-  SF_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, network_.Connect(address_));
+  SF_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, network_.Connect(address_, segment_limit_));
   attempts_.push_back(std::make_unique<Attempt>(*this, std::move(socket)));
   return {};
 }

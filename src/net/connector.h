@@ -15,8 +15,8 @@ class Connector final {
  public:
   // `handler` receives the events of the attempt that receives a frame first, or one OnFailure once
   // every attempt has failed. It must outlive the connector, and may destroy it in any event.
-  Connector(EventLoop& loop, Network& network, std::string address, Connection::Handler& handler,
-            TransferBatcher* batcher);
+  Connector(EventLoop& loop, Network& network, std::string address, SegmentLimit segment_limit,
+            Connection::Handler& handler, TransferBatcher* batcher);
   Connector(const Connector&) = delete;
   Connector& operator=(const Connector&) = delete;
   // Closes the connection and the pending attempts.
@@ -38,6 +38,7 @@ class Connector final {
   EventLoop& loop_;
   Network& network_;
   const std::string address_;
+  const SegmentLimit segment_limit_;
   Connection::Handler& handler_;
   TransferBatcher* const batcher_;
   std::vector<std::unique_ptr<Attempt>> attempts_;  // At most two, the oldest first.

@@ -63,6 +63,12 @@ class NetworkThread {
   virtual void Stop() = 0;
 };
 
+// With IPv6 and TCP headers, it fits the smallest MTU that IPv6 allows.
+inline constexpr int kSmallSegmentSize = 1200;
+
+// kSmall limits the segments of both directions to kSmallSegmentSize.
+enum class SegmentLimit : std::uint8_t { kPathMtu, kSmall };
+
 // Addresses have the form "host:port". A Network belongs to one event loop.
 class Network {
  public:
@@ -72,7 +78,8 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptHandler on_accept) = 0;
   // Returns at once. A failure to connect is reported here or by the first Read or Write.
-  virtual Result<std::unique_ptr<Socket>> Connect(const std::string& address) = 0;
+  virtual Result<std::unique_ptr<Socket>> Connect(const std::string& address,
+                                                  SegmentLimit segment_limit) = 0;
   // The threads for the sockets of one Service. With none, they stay on this network's loop.
   virtual Result<std::vector<std::unique_ptr<NetworkThread>>> CreateThreads() {
     return std::vector<std::unique_ptr<NetworkThread>>();

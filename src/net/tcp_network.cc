@@ -89,24 +89,26 @@ class TcpNetwork final : public Network {
     return listener;
   }
 
-  Result<std::unique_ptr<Socket>> Connect(const std::string& address) override {
+  Result<std::unique_ptr<Socket>> Connect(const std::string& address,
+                                          SegmentLimit segment_limit) override {
     SF_RETURN_IF_ERROR(ValidateAddress(address));
     auto socket = std::make_unique<TcpSocket>(loop_, address);
     if (const auto numeric = ResolveAddress(address, /*allows_lookup=*/false); numeric.ok()) {
-      socket->Connect(numeric);
+      socket->Connect(numeric, segment_limit);
     } else {
       SF_RETURN_IF_ERROR(lookups_.EnsureThread().WithContext("cannot look up " + address));
-      StartLookup(address, *socket);
+      StartLookup(address, segment_limit, *socket);
     }
     return socket;
   }
 
  private:
-  void StartLookup(const std::string& address, TcpSocket& socket) {
+  void StartLookup(const std::string& address, SegmentLimit segment_limit, TcpSocket& socket) {
     const auto resolved = std::make_shared<std::optional<Result<SocketAddress>>>();
     lookups_.Run(
         [address, resolved] { *resolved = ResolveAddress(address, /*allows_lookup=*/true); },
-        socket.lifetime().Bind([&socket, resolved] { socket.Connect(**resolved); }));
+        socket.lifetime().Bind(
+            [&socket, resolved, segment_limit] { socket.Connect(**resolved, segment_limit); }));
   }
 
   EpollLoop& loop_;

@@ -99,13 +99,20 @@ TcpSocket::~TcpSocket() {
   if (watch_ != 0) loop_.Unwatch(descriptor_.get(), watch_);
 }
 
-void TcpSocket::Connect(const Result<SocketAddress>& address) {
-  if (Status status = StartConnecting(address); !status.ok()) Fail(std::move(status));
+void TcpSocket::Connect(const Result<SocketAddress>& address, SegmentLimit segment_limit) {
+  if (Status status = StartConnecting(address, segment_limit); !status.ok())
+    Fail(std::move(status));
 }
 
-Status TcpSocket::StartConnecting(const Result<SocketAddress>& address) {
+Status TcpSocket::StartConnecting(const Result<SocketAddress>& address,
+                                  SegmentLimit segment_limit) {
   SF_RETURN_IF_ERROR(address);
   SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenTcpSocket(*address));
+  // The SYN announces the limit to the peer.
+  if (segment_limit == SegmentLimit::kSmall &&
+      !SetOption(descriptor.get(), {IPPROTO_TCP, TCP_MAXSEG, kSmallSegmentSize})) {
+    return MakeSystemError("setsockopt");
+  }
   if (::connect(descriptor.get(), address->get(), address->size) != 0 && errno != EINPROGRESS) {
     return MakeSystemError("connect");
   }

@@ -24,7 +24,7 @@ class TcpSocket final : public Socket {
   ~TcpSocket() override;
 
   // Failures, including that of `address`, are reported by Read and Write.
-  void Connect(const Result<SocketAddress>& address);
+  void Connect(const Result<SocketAddress>& address, SegmentLimit segment_limit);
   void Attach(FileDescriptor descriptor);
   // Returns the descriptor of Attach. The socket is not usable afterwards.
   FileDescriptor Detach();
@@ -38,7 +38,7 @@ class TcpSocket final : public Socket {
   void DiscardOnClose() override;
 
  private:
-  Status StartConnecting(const Result<SocketAddress>& address);
+  Status StartConnecting(const Result<SocketAddress>& address, SegmentLimit segment_limit);
   void Fail(Status error);
   void Notify(bool is_readable, bool is_writable);
   void DeferReadEvent();

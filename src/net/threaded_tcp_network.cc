@@ -45,8 +45,9 @@ class ThreadedTcpNetwork final : public Network {
                                            AcceptHandler on_accept) override {
     return network_->Listen(address, std::move(on_accept));
   }
-  Result<std::unique_ptr<Socket>> Connect(const std::string& address) override {
-    return network_->Connect(address);
+  Result<std::unique_ptr<Socket>> Connect(const std::string& address,
+                                          SegmentLimit segment_limit) override {
+    return network_->Connect(address, segment_limit);
   }
 
   Result<std::vector<std::unique_ptr<NetworkThread>>> CreateThreads() override {

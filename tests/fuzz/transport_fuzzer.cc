@@ -38,7 +38,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   service->HandleFrames(StatusRequest::kType,
                         [](const SessionPtr&, const Frame&) { std::abort(); });
 
-  const std::unique_ptr<Socket> socket = *peer.network().Connect(options.listen_address);
+  const std::unique_ptr<Socket> socket =
+      *peer.network().Connect(options.listen_address, SegmentLimit::kPathMtu);
   simulator.RunFor(1ms);
   for (InputReader input(data, size); !input.is_empty();) {
     ByteVector frame = TakeFrame(input);

@@ -68,14 +68,15 @@ TEST_F(ServerPartitionTest, ServerOnAnEmptyDiskIsRepaired) {
   ExpectAllCallsSucceed();
 }
 
-// A known issue: a handshake passes such a link, so no relay is chosen.
+// A handshake passes such a link, so no relay is chosen.
 TEST_F(ServerPartitionTest, ServerOnAnEmptyDiskServesReadsBesideALinkThatDropsLargePackets) {
   Start(kNeverRebuilds);
   scenario_->fabric().DropLargePackets(GetServer(1).host(), GetServer(0).host());
   GetServer(0).ReplaceDrive({});
   GetServer(0).Start();
   const auto bytes = scenario_->Run(scenario_->client().Read(*file_, {kWholeFile}, 1min));
-  test::ExpectKnownFailure(bytes.status().code(), /*failure=*/ETIMEDOUT, /*success=*/0);
+  SF_EXPECT_OK(bytes);
+  EXPECT_TRUE(scenario_->RunUntilHealthy());
 }
 
 // Neither end of the link can fail over.

@@ -1,5 +1,4 @@
 #include "simulation/failover_fixture.h"
-#include "support/test_helpers.h"
 
 // Links between a client and the servers drop only large packets.
 namespace stripeflow::simulation {
@@ -11,6 +10,9 @@ class SmallMtuTest : public FailoverTest {
     config_.lease_duration = 10s;
     Start(kNeverRebuilds);
   }
+  ~SmallMtuTest() override {
+    for (const ServerInfo& server : scenario_->GetView().servers) EXPECT_EQ(server.incarnation, 1);
+  }
 };
 
 TEST_F(SmallMtuTest, ClientThatSendsNoLargePacketsCausesNoFailover) {
@@ -21,16 +23,16 @@ TEST_F(SmallMtuTest, ClientThatSendsNoLargePacketsCausesNoFailover) {
     scenario_->RunFor(1s);
     for (const auto& server : scenario_->servers()) ASSERT_FALSE(IsActing(server->id()));
   }
+  scenario_->Write(*file_, kWholeFile);
 }
 
-// Known issues: the small replies on each new connection end the server's silence.
-TEST_F(SmallMtuTest, ServerThatReceivesNoLargePacketsFailsOver) {
+TEST_F(SmallMtuTest, WriteReachesAServerThatReceivesNoLargePackets) {
   scenario_->fabric().DropLargePackets(scenario_->clients()[0]->host(), GetServer(1).host());
-  const Status status = scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 1min));
-  test::ExpectKnownFailure(status.code(), /*failure=*/ETIMEDOUT, /*success=*/0);
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 1min)));
+  EXPECT_LT(scenario_->MeasureTime([&] { scenario_->Write(*file_, kWholeFile); }), 1s);
 }
 
-TEST_F(SmallMtuTest, ServerThatSendsNoLargePacketsFailsOverBesideSmallCalls) {
+TEST_F(SmallMtuTest, ReadFromAServerThatSendsNoLargePacketsEndsBesideSmallCalls) {
   scenario_->fabric().DropLargePackets(GetServer(1).host(), scenario_->clients()[0]->host());
   std::uint64_t small_offset = kFileSize;
   while (scenario_->GetHome(*file_, small_offset).id() != 1) small_offset += kStripeSize;
@@ -39,7 +41,7 @@ TEST_F(SmallMtuTest, ServerThatSendsNoLargePacketsFailsOverBesideSmallCalls) {
     std::ignore = scenario_->Run(scenario_->client().Write(*file_, {{small_offset, 1}}, 1min));
     scenario_->RunFor(10ms);
   }
-  test::ExpectKnownFailure(scenario_->Wait(read).code(), /*failure=*/ETIMEDOUT, /*success=*/0);
+  SF_EXPECT_OK(scenario_->Wait(read));
 }
 
 }  // namespace

@@ -38,11 +38,13 @@ class BufferCursor {
 }  // namespace
 
 std::shared_ptr<Endpoint> Endpoint::Connect(Fabric& fabric, const std::string& local_address,
-                                            const std::string& remote_address) {
+                                            const std::string& remote_address,
+                                            SegmentLimit segment_limit) {
   auto local = std::make_shared<Endpoint>(fabric, local_address);
   const auto remote = std::make_shared<Endpoint>(fabric, remote_address);
   local->peer_ = remote.get();
   remote->peer_ = local.get();
+  local->segment_limit_ = remote->segment_limit_ = segment_limit;
   fabric.endpoints_.emplace(local->id_, local);
   fabric.endpoints_.emplace(remote->id_, remote);
   local->is_open_ = true;
@@ -179,8 +181,9 @@ void Endpoint::Send(SegmentType type, ByteVector bytes) {
 
 bool Endpoint::CanDeliver() const {
   if (sent_segments_.empty() || is_held_ || !Fabric::IsReachable(host_, peer_->host_)) return false;
+  static_assert(kSmallSegmentSize <= kSmallMtu);
   return sent_segments_.front().bytes.size() <= kSmallMtu ||
-         !host_.small_mtu_hosts.contains(&peer_->host_);
+         segment_limit_ == SegmentLimit::kSmall || !host_.small_mtu_hosts.contains(&peer_->host_);
 }
 
 void Endpoint::ScheduleDelivery() {

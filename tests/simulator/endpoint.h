@@ -14,7 +14,8 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
  public:
   // Returns the connecting side of a new connection.
   static std::shared_ptr<Endpoint> Connect(Fabric& fabric, const std::string& local_address,
-                                           const std::string& remote_address);
+                                           const std::string& remote_address,
+                                           SegmentLimit segment_limit);
   Endpoint(Fabric& fabric, std::string address);
 
   // `on_event` runs outside any process and must not call this endpoint.
@@ -56,6 +57,7 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   Endpoint* peer_ = nullptr;  // Null once the connection is removed from the fabric.
   Function<void(bool, bool)> on_event_;
 
+  SegmentLimit segment_limit_ = SegmentLimit::kPathMtu;
   bool is_connected_ = false;
   bool is_open_ = false;  // A socket refers to this endpoint.
   bool is_close_sent_ = false;

@@ -84,9 +84,10 @@ Result<std::unique_ptr<Listener>> SimulatedNetwork::Listen(const std::string& ad
   return std::make_unique<SimulatedListener>(fabric_, loop_, bound_address, std::move(on_accept));
 }
 
-Result<std::unique_ptr<Socket>> SimulatedNetwork::Connect(const std::string& address) {
-  return std::make_unique<SimulatedSocket>(loop_,
-                                           Endpoint::Connect(fabric_, AllocateAddress(), address));
+Result<std::unique_ptr<Socket>> SimulatedNetwork::Connect(const std::string& address,
+                                                          SegmentLimit segment_limit) {
+  return std::make_unique<SimulatedSocket>(
+      loop_, Endpoint::Connect(fabric_, AllocateAddress(), address, segment_limit));
 }
 
 std::string SimulatedNetwork::AllocateAddress() {

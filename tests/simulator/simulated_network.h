@@ -15,7 +15,8 @@ class SimulatedNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override;
-  Result<std::unique_ptr<Socket>> Connect(const std::string& address) override;
+  Result<std::unique_ptr<Socket>> Connect(const std::string& address,
+                                          SegmentLimit segment_limit) override;
 
  private:
   class SimulatedListener;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "client/connections/connection_watchdog.h"
 #include "client/connections/server_pool.h"
+#include "net/connection_watchdog.h"
 
 namespace stripeflow::client {
 namespace {

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/async.h"
+#include "net/connection_watchdog.h"
+#include "protocol/data_messages.h"
 #include "protocol/relay_messages.h"
 #include "protocol/shard_messages.h"
 
@@ -18,6 +20,8 @@ constexpr std::size_t kMaxRelayCandidateCount = 8;
 // A disconnect fails all calls of the channel, such as the passes that run through it. A short
 // timeout only shows that one of the two servers was late.
 constexpr Duration kMinSharedSilence = 10s;
+// The `stall_time` of DisconnectIfDead. It must end before the timeout of a call disconnects.
+constexpr Duration kProbeStallTime = 3s;
 
 Status MakeUnknownServerError(ServerId server) {
   return MakeError(ENOTCONN, "server={} is not in the cluster view", server);
@@ -122,8 +126,25 @@ Task<> PeerRouter::MonitorChannel(ServerId server, const Channel& channel) {
   while (true) {
     const std::uint64_t received_size = channel.GetProgress().received_size;
     co_await SleepFor(loop_, view_.settings.GetLeaseDuration() / 4);
-    if (channel.GetProgress().received_size == received_size) StartRouteCheck(server);
+    if (channel.GetProgress().received_size != received_size) continue;
+    StartRouteCheck(server);
+    if (channel.GetIdentity() && probed_servers_.insert(server).second)
+      probes_.Spawn(ProbeChannel(server));
   }
+}
+
+// A call may take minutes, so only a probe tells a stalled connection from a busy peer.
+Task<> PeerRouter::ProbeChannel(ServerId server) {
+  if (const ServerInfo* peer = view_.FindServer(server)) {
+    const std::shared_ptr<Channel> channel = channels_.GetChannel(*peer);
+    const PingRequest request;
+    Task<Result<PingReply>> ping = channel->Call(request, TimePoint::max());
+    ping.Start();
+    TaskScope watchdog;
+    watchdog.Spawn(DisconnectIfDead(*channel, kProbeStallTime));
+    std::ignore = co_await ping;
+  }
+  probed_servers_.erase(server);
 }
 
 void PeerRouter::StartRouteCheck(ServerId server) {

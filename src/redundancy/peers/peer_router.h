@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/task.h"
@@ -40,8 +41,11 @@ class PeerRouter {
   // For a call that has timed out. Returns for how long the channel has been at `received_size`.
   Duration RecordSilence(ServerId server, std::uint64_t received_size, Duration timeout);
   ServerId GetRelay(ServerId server) const;
-  // Starts a route check whenever `channel` has received nothing for a quarter of a lease.
+  // Starts a route check and a probe whenever `channel` has received nothing for a quarter of a
+  // lease.
   Task<> MonitorChannel(ServerId server, const Channel& channel);
+  // Replaces the connection if it stalls while a new one works.
+  Task<> ProbeChannel(ServerId server);
   void StartRouteCheck(ServerId server);
   // Keeps a working relay in `relays_`, until `server` accepts a connection or none is found.
   Task<> CheckRoute(ServerId server);
@@ -55,6 +59,8 @@ class PeerRouter {
   // By server, while its route check runs. kNoServer until that has found a relay.
   std::map<ServerId, ServerId> relays_;
   std::map<ServerId, Silence> silences_;
+  std::set<ServerId> probed_servers_;  // Those with a running ProbeChannel.
+  TaskScope probes_;
   TaskScope route_checks_;
 };
 

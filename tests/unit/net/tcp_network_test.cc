@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <pthread.h>
 
 #include "base/scope_exit.h"
@@ -34,7 +35,7 @@ TEST(TcpNetworkTest, LookupWithoutAThreadIsAnError) {
   const std::unique_ptr<Network> network = CreateTcpNetwork(*loop);
   const ScopeExit restore_size([size = GetDefaultStackSize()] { SetDefaultStackSize(size); });
   SetDefaultStackSize(std::size_t{1} << 60);
-  EXPECT_THAT(network->Connect("localhost:1").status().message(),
+  EXPECT_THAT(network->Connect("localhost:1", SegmentLimit::kPathMtu).status().message(),
               testing::HasSubstr("cannot look up localhost:1: cannot start the thread"));
 }
 
@@ -50,6 +51,17 @@ TEST(TcpNetworkTest, OnlyThePathLimitsTheSegmentSize) {
   const FileDescriptor plain_socket(::socket(AF_INET, SOCK_STREAM, 0));
   const SocketAddress address = *ResolveAddress("0.0.0.0:0", /*allows_lookup=*/false);
   EXPECT_EQ(GetMaxSegmentSize(*OpenTcpSocket(address)), GetMaxSegmentSize(plain_socket));
+}
+
+TEST(TcpNetworkTest, SmallSegmentLimitReachesThePeer) {
+  const std::unique_ptr<EpollLoop> loop = *EpollLoop::Create();
+  const FileDescriptor listener = *OpenListeningSocket("127.0.0.1:0");
+  const std::unique_ptr<Network> network = CreateTcpNetwork(*loop);
+  const auto socket = *network->Connect(GetLocalAddress(listener), SegmentLimit::kSmall);
+  pollfd event{.fd = listener.get(), .events = POLLIN};
+  ASSERT_EQ(::poll(&event, 1, /*timeout=*/-1), 1);
+  const FileDescriptor accepted(::accept(listener.get(), nullptr, nullptr));
+  EXPECT_LE(GetMaxSegmentSize(accepted), kSmallSegmentSize);
 }
 
 }  // namespace

@@ -125,7 +125,7 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
 
   // Returns a socket that has answered the Challenge.
   std::unique_ptr<Socket> ConnectRawSocket() {
-    auto socket = *network_->Connect(service_->GetAddress());
+    auto socket = *network_->Connect(service_->GetAddress(), SegmentLimit::kPathMtu);
     ByteVector frame(kFrameHeaderSize + Encode(Challenge{}).size());
     MutableByteView unfilled = frame;
     EXPECT_TRUE(loop_->RunTask(WaitUntil([&] {
@@ -150,7 +150,7 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
 
   // Sends `bytes` on a raw socket and returns whether the service then closes it.
   bool IsClosedAfterSending(ByteView bytes) {
-    const auto socket = *network_->Connect(service_->GetAddress());
+    const auto socket = *network_->Connect(service_->GetAddress(), SegmentLimit::kPathMtu);
     SendBytes(*socket, bytes);
     return loop_->RunTask(WaitUntil([&] {
       std::array<std::byte, 256> scratch;
@@ -200,7 +200,7 @@ TEST_P(TransportTest, SilentPeersThatKeepConnectingDoNotKeepAClientOut) {
   std::vector<std::unique_ptr<Channel>> channels;
   while (channels.size() < 4) {
     for (std::size_t count = 0; count < max_session_count_; ++count) {
-      sockets.push_back(*network_->Connect(service_->GetAddress()));
+      sockets.push_back(*network_->Connect(service_->GetAddress(), SegmentLimit::kPathMtu));
       ASSERT_TRUE(loop_->RunTask(WaitUntil([&, has_answer = false]() mutable {
         std::byte first_byte{};
         const iovec input{&first_byte, 1};

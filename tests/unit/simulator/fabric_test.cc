@@ -48,7 +48,7 @@ class FabricTest : public testing::Test {
   FabricTest() {
     listener_ = *server_process_.network().Listen(
         "server:1", [this](std::unique_ptr<Socket> socket) { server_.Attach(std::move(socket)); });
-    client_.Attach(*client_process_.network().Connect("server:1"));
+    client_.Attach(*client_process_.network().Connect("server:1", SegmentLimit::kPathMtu));
     simulator_.RunFor(1s);
   }
 
@@ -131,7 +131,7 @@ TEST_F(FabricTest, PowerLossIsSilentUntilTheHostReturns) {
 
 TEST_F(FabricTest, ConnectionWithoutListenerIsRefused) {
   Peer peer;
-  peer.Attach(*client_process_.network().Connect("server:2"));
+  peer.Attach(*client_process_.network().Connect("server:2", SegmentLimit::kPathMtu));
   simulator_.RunFor(1s);
   EXPECT_EQ(peer.error_code, ECONNREFUSED);
 }

@@ -4,7 +4,7 @@
 #include "base/task.h"
 #include "net/channel.h"
 
-namespace stripeflow::client {
+namespace stripeflow {
 
 // Run it while a probe on `channel` is unanswered, and cancel it at the answer. It disconnects the
 // channel if no byte moves for about `stall_time`, nor during a trial connection to the same peer.
@@ -12,4 +12,4 @@ namespace stripeflow::client {
 // peer costs no request, and a dead connection is replaced as soon as a new one can work.
 Task<> DisconnectIfDead(Channel& channel, Duration stall_time);
 
-}  // namespace stripeflow::client
+}  // namespace stripeflow

@@ -1,10 +1,10 @@
-#include "client/connections/connection_watchdog.h"
+#include "net/connection_watchdog.h"
 
 #include <algorithm>
 
 #include "base/async.h"
 
-namespace stripeflow::client {
+namespace stripeflow {
 namespace {
 
 // Requests behind the probe do not count: the peer's kernel acknowledges them even if no reply can
@@ -37,7 +37,7 @@ Task<> DisconnectIfDead(Channel& channel, Duration stall_time) {
     co_await SleepFor(loop, grace_period);
     if (GetMovedSize(channel, probe_end) == moved_size) break;
   }
-  channel.Disconnect("no reply to a probe");
+  channel.DisconnectStalled("no reply to a probe");
 }
 
-}  // namespace stripeflow::client
+}  // namespace stripeflow
