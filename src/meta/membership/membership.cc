@@ -135,6 +135,7 @@ Membership::Membership(OperationRunner& runner, MarkerTracker& markers, ViewCach
       guard_(guard),
       revoker_(revoker),
       rebuild_timer_(runner.loop(), rebuild_delay),
+      crash_loops_(runner.loop(), rebuild_delay),
       tracker_(runner.loop(), views.settings().GetLeaseDuration()) {}
 
 Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
@@ -145,6 +146,20 @@ Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
   reply.view = *view;
   co_return reply;
+}
+
+// A process that has outlived its failover has delays of its own, and a new disk is a repair.
+Task<Status> Membership::CheckMayReturn(Operation& operation, const RegisterRequest& request) {
+  const ServerId id = request.server;
+  if (request.is_returning || !crash_loops_.DelaysReturn(views_.cached_view(), id))
+    co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const auto server,
+                         co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
+  if (server.value.disk_id != request.disk_id) co_return Status();
+  co_return MakeError(kMetaUnavailableError,
+                      "server={} has failed soon after each return, so it stays away for "
+                      "rebuild_delay and until its shard is rebuilt",
+                      id);
 }
 
 Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
@@ -166,6 +181,7 @@ Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
     SF_CO_RETURN_IF_ERROR(co_await RewriteFileIdFloor(operation));
   }
   if (reply.status().code() == EADDRINUSE) {
+    SF_CO_RETURN_IF_ERROR(co_await CheckMayReturn(operation, request));
     auto recall =
         runner_.Run<bool>([&](Operation& other) { return RecallShard(other, request.server); });
     SF_CO_ASSIGN_OR_RETURN(const bool is_recalled, co_await recall);
@@ -265,6 +281,7 @@ Task<Status> Membership::CheckLeases() {
   const KeyRange range = kServerLeases.GetRange();
   SF_CO_ASSIGN_OR_RETURN(const RangeResult leases, co_await ReadRange(runner_.store(), range));
   tracker_.Update(leases.entries);
+  crash_loops_.Update(*view);
   std::vector<Task<Status>> updates;
   std::vector<Task<Status>> expiries;
   std::vector<Renewal> late_renewals;
@@ -315,8 +332,9 @@ Task<std::vector<Membership::Renewal>> Membership::RevokeShortLeases(const Clust
 }
 
 Task<Status> Membership::StartRebuild(ServerId id) {
-  auto update = runner_.Run<EmptyReply>(
-      [&](Operation& operation) { return rebuild_timer_.StartRebuildIfDue(operation, id); });
+  auto update = runner_.Run<EmptyReply>([&](Operation& operation) {
+    return rebuild_timer_.StartRebuildIfDue(operation, id, crash_loops_.IsInCrashLoop(id));
+  });
   const Result<EmptyReply> reply = co_await update;
   co_return reply.status();
 }

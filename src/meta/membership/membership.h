@@ -3,6 +3,7 @@
 #include <map>
 
 #include "meta/events/event_log.h"
+#include "meta/membership/crash_loop_tracker.h"
 #include "meta/membership/guarantees.h"
 #include "meta/membership/lease_tracker.h"
 #include "meta/membership/marker_tracker.h"
@@ -36,6 +37,8 @@ class Membership {
   };
 
   Task<Result<RegisterReply>> TryRegister(Operation& operation, const RegisterRequest& request);
+  // kMetaUnavailableError while CrashLoopTracker delays the return of the disk.
+  Task<Status> CheckMayReturn(Operation& operation, const RegisterRequest& request);
   Task<Result<HeartbeatReply>> TryHeartbeat(Operation& operation, const HeartbeatRequest& request);
   // Heartbeats that start together share their transactions.
   Task<> WaitForHeartbeatRound();
@@ -53,6 +56,7 @@ class Membership {
   RollbackGuard& guard_;
   GuaranteeRevoker revoker_;
   RebuildTimer rebuild_timer_;
+  CrashLoopTracker crash_loops_;
   LeaseTracker tracker_;
   TimePoint round_time_;  // Of the latest round of heartbeats, which may be in the future.
   std::map<std::uint64_t, Renewal> last_renewals_;  // By connection id.

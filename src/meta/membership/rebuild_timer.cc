@@ -11,7 +11,8 @@ constexpr Duration kMaxAbsence = std::chrono::years(30);
 
 }  // namespace
 
-Task<Result<EmptyReply>> RebuildTimer::StartRebuildIfDue(Operation& operation, ServerId id) {
+Task<Result<EmptyReply>> RebuildTimer::StartRebuildIfDue(Operation& operation, ServerId id,
+                                                         bool skips_delay) {
   SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
   ShardRecord& shard = stored.value;
   if (shard.state.acting_owner == kNoServer || shard.state.is_rebuild_due) co_return EmptyReply();
@@ -24,7 +25,7 @@ Task<Result<EmptyReply>> RebuildTimer::StartRebuildIfDue(Operation& operation, S
   if (Duration(shard.absence_ns) > kMaxAbsence) shard.absence_ns = 0;
   const Duration unsaved_time = now - observation.time;
   shard.absence_ns += unsaved_time.count();
-  if (shard.state.is_evacuating || Duration(shard.absence_ns) >= rebuild_delay_) {
+  if (skips_delay || shard.state.is_evacuating || Duration(shard.absence_ns) >= rebuild_delay_) {
     shard.state.is_rebuild_due = true;
     WriteShard(operation, id, shard);
   } else if (unsaved_time >= kSaveInterval) {

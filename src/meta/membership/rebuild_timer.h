@@ -13,8 +13,8 @@ class RebuildTimer {
   RebuildTimer(const Clock& clock, Duration rebuild_delay)
       : clock_(clock), rebuild_delay_(rebuild_delay) {}
 
-  // Call it periodically while shard `id` has an acting owner.
-  Task<Result<EmptyReply>> StartRebuildIfDue(Operation& operation, ServerId id);
+  // Call it periodically while shard `id` has an acting owner. `skips_delay` makes it due at once.
+  Task<Result<EmptyReply>> StartRebuildIfDue(Operation& operation, ServerId id, bool skips_delay);
 
  private:
   // When this service first read these values.
