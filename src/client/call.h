@@ -10,6 +10,7 @@
 #include "client/connections/server_pool.h"
 #include "client/engine.h"
 #include "client/file_clock.h"
+#include "client/size/absence_table.h"
 #include "client/size/notice_waiter.h"
 #include "client/size/size_batcher.h"
 #include "client/size/size_lease_tracker.h"
@@ -81,6 +82,7 @@ struct EngineContext {
   LatencyEstimate data_latency;  // From the start of a slice with groups until it is durable.
   LatencyEstimate parity_handshake_latency;
   NoticeWaiter notice_waiter;
+  AbsenceTable absences{meta};
   SizeLeaseTracker size_leases{meta};
   SizeBatcher size_batcher{servers.loop()};
 };

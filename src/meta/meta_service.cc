@@ -19,6 +19,7 @@
 #include "meta/membership/failure_domains.h"
 #include "meta/membership/log_positions.h"
 #include "meta/membership/membership.h"
+#include "meta/membership/shard_moves.h"
 #include "meta/membership/unfit_servers.h"
 #include "meta/namespace/append_versions.h"
 #include "meta/namespace/extended_attributes.h"
@@ -252,6 +253,7 @@ class RunningService final : public MetaService {
                                        std::bind_front(SetDraining, std::ref(views_)));
     RouteOperation<UpdateDomainRequest>("update_domain",
                                         std::bind_front(UpdateDomain, std::ref(views_)));
+    RouteOperation<GetAbsenceRequest>("get_absence", GetAbsence);
     RouteOperation<ReportSpaceRequest>("report_space", ReportSpace);
     RouteOperation<ReportFreeSpaceRequest>("report_free_space", ReportFreeSpace);
     RouteControlOperation<ReportUnreachableRequest>(

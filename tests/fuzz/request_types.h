@@ -13,6 +13,7 @@
 #include "protocol/guarantee_messages.h"
 #include "protocol/log_position_messages.h"
 #include "protocol/mark_messages.h"
+#include "protocol/meta_absence_messages.h"
 #include "protocol/meta_append_messages.h"
 #include "protocol/meta_create_messages.h"
 #include "protocol/meta_messages.h"
@@ -79,7 +80,7 @@ using MetaRequests = std::tuple<
     ReportFreeSpaceRequest, PublishClaimRequest, GetClaimRequest, AnswerClaimRequest,
     KeepFileRequest, ListMountsRequest, ForgetMountRequest, ReplaceClaimedFileRequest,
     FindMovedFileRequest, GetExtendedAttributesRequest, SetExtendedAttributeRequest,
-    LookupPathRequest>;
+    LookupPathRequest, GetAbsenceRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

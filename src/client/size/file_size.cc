@@ -102,10 +102,7 @@ class SizeRound {
   Task<Result<bool>> Run() {
     const TimePoint start_time = call_.loop().Now();
     SendQueries();
-    const auto is_acting = [this](ServerId server) { return call_.servers().IsActing(server); };
-    if (std::ranges::any_of(pending_servers_, is_acting)) {
-      queries_.Spawn(SkipRebuiltShards(call_.engine().meta.cached_view()));
-    }
+    if (call_.has_parity()) queries_.Spawn(SkipRebuiltShards(call_.engine().meta.cached_view()));
     while (!CanFinish()) co_await changed_.Wait();
     if (!IsSufficient() && error_.ok() && !pending_servers_.empty()) {
       co_await WaitForLastServers(call_.loop().Now() - start_time);
@@ -181,6 +178,11 @@ class SizeRound {
   // They store no marks, and are silent whenever their host is. The view is from after the start of
   // the query, because a disk may have returned.
   Task<> SkipRebuiltShards(std::shared_ptr<const ClusterView> initial_view) {
+    const TimePoint start_time = call_.loop().Now();
+    const auto is_acting = [this](ServerId server) { return call_.servers().IsActing(server); };
+    // A silent server makes the client refresh its view.
+    while (std::ranges::none_of(pending_servers_, is_acting))
+      co_await SleepFor(call_.loop(), kActingOwnerGracePeriod);
     co_await SleepFor(call_.loop(), kActingOwnerGracePeriod);
     const auto view =
         co_await call_.engine().meta.GetView(kActingOwnerGracePeriod / 2, call_.deadline());
@@ -192,14 +194,36 @@ class SizeRound {
     // No rebuild waits for a deleted or migrated file, so too few of its disks may remain.
     std::vector<ServerId> disks = call_.layout().servers;
     std::erase_if(disks, is_rebuilt);
-    if (Placement(**view, call_.layout()).CountDomains(disks) <= (*view)->settings.parity_count)
-      co_return;
+    if (!HasEnoughDomains(**view, disks)) co_return;
     may_precede_rebuild_ = std::ranges::any_of(pending_servers_, [&](ServerId id) {
       const ServerInfo* initial = initial_view->FindServer(id);
       return is_rebuilt(id) && (initial == nullptr || !initial->shard.is_rebuilt ||
                                 initial->incarnation != (*view)->FindServer(id)->incarnation);
     });
     if (std::erase_if(pending_servers_, is_rebuilt) != 0 && CanFinish()) changed_.NotifyAll();
+    co_await SkipUnusedSpares(*view, std::move(disks), start_time);
+  }
+
+  // A spare that has been absent since before the file's creation has no mark either. Its acting
+  // owner cannot answer while a second domain is lost.
+  Task<> SkipUnusedSpares(std::shared_ptr<const ClusterView> view, std::vector<ServerId> disks,
+                          TimePoint start_time) {
+    const Layout& layout = call_.layout();
+    for (const ServerId id : std::span(layout.servers).subspan(layout.stripe_count)) {
+      if (CanFinish() || !view->IsActing(id) || std::ranges::count(pending_servers_, id) == 0)
+        continue;
+      const bool is_unused = co_await call_.engine().absences.CheckDiskLacksFile(
+          id, call_.file(), start_time, call_.deadline());
+      if (!is_unused || view->FindServer(id)->deferred_loss) continue;
+      std::erase(disks, id);
+      if (!HasEnoughDomains(*view, disks)) co_return;
+      std::erase(pending_servers_, id);
+      if (CanFinish()) changed_.NotifyAll();
+    }
+  }
+
+  bool HasEnoughDomains(const ClusterView& view, const std::vector<ServerId>& disks) const {
+    return Placement(view, call_.layout()).CountDomains(disks) > view.settings.parity_count;
   }
 
   // The first attempt needs no task for each server, which would cost more than the rest of it.

@@ -19,6 +19,15 @@ Task<Result<FileId>> ReadFileIdLimitOfDisk(Operation& operation, ServerId id,
   co_return next_id.value;
 }
 
+Task<Result<GetAbsenceReply>> GetAbsence(Operation& operation, const GetAbsenceRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto server,
+                         co_await operation.Read<ServerRecord>(kServers.GetKey(request.server)));
+  SF_CO_ASSIGN_OR_RETURN(
+      const FileId file_id_limit,
+      co_await ReadFileIdLimitOfDisk(operation, request.server, server.value.incarnation));
+  co_return GetAbsenceReply{file_id_limit};
+}
+
 Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache& views,
                                                 const RegisterRequest& request) {
   const ServerId id = request.server;

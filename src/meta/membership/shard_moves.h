@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/membership/view_cache.h"
+#include "protocol/meta_absence_messages.h"
 
 // The changes of the shard map. A shard's epoch is the incarnation in its server record, and its
 // lease belongs to whichever process has registered last: the server, or an acting owner.
@@ -13,6 +14,7 @@ void WriteShard(Operation& operation, ServerId id, const ShardRecord& record);
 // `incarnation` is the latest one of that server, which may be an acting owner's.
 Task<Result<FileId>> ReadFileIdLimitOfDisk(Operation& operation, ServerId id,
                                            Incarnation incarnation);
+Task<Result<GetAbsenceReply>> GetAbsence(Operation& operation, const GetAbsenceRequest& request);
 
 // Gives the shard to the acting owner in `request`, at the next epoch. ECANCELED unless the shard's
 // lease has expired or was released, and parity covers the absence of its disk.
