@@ -1,4 +1,5 @@
 #include "simulation/failover_fixture.h"
+#include "support/test_helpers.h"
 
 // What may start a failover, and what may delay it.
 namespace stripeflow::simulation {
@@ -77,6 +78,15 @@ TEST_F(FailoverTriggerTest, ClientThatCannotReachOneServerOfEachPoolReportsTheOn
     scenario_->fabric().Partition(GetClientHost(), GetServer(id).host());
   SF_EXPECT_OK(scenario_->Run(scenario_->client().Write(file, {{0, kStripeSize}}, 30s)));
   EXPECT_EQ(scenario_->GetView().FindServer(other)->incarnation, 1);
+}
+
+// A known issue: parity covers only one of the domains, and a client has no relay.
+TEST_F(FailoverTriggerTest, ClientThatCannotReachTwoDomainsOfAPoolWrites) {
+  Start(kNeverRebuilds);
+  for (const ServerId id : {1, 3})
+    scenario_->fabric().Partition(GetClientHost(), GetServer(id).host());
+  const Status status = scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 1min));
+  test::ExpectKnownFailure(status.code(), /*failure=*/ETIMEDOUT, /*success=*/0);
 }
 
 }  // namespace
