@@ -46,15 +46,21 @@ Task<Result<LookupPathReply>> ClusterLink::LookUpNames(const LookupPathRequest& 
   const TimePoint send_time = loop_.Now();
   Result<LookupPathReply> reply = co_await meta_.Call(request, deadline);
   if (reply.ok()) leased_names_.Save(request, *reply, send_time);
+  if (reply.status().code() == EPROTONOSUPPORT) formats_.Reset();
   co_return reply;
 }
 
 Task<Result<FileInfo>> ClusterLink::SendLookup(PathReference path, TimePoint deadline) {
   // The kernel looks these up for the file handles of open_by_handle_at and nfsd.
-  if (!MayLookUpNames() || path.path == "." || path.path == "..") {
-    const LookupRequest request{.path = std::move(path)};
-    co_return co_await meta_.Call(request, deadline);
+  if (MayLookUpNames() && path.path != "." && path.path != "..") {
+    Result<FileInfo> file = co_await SendLeasedLookup(path, deadline);
+    if (file.status().code() != EPROTONOSUPPORT) co_return file;
   }
+  const LookupRequest request{.path = std::move(path)};
+  co_return co_await meta_.Call(request, deadline);
+}
+
+Task<Result<FileInfo>> ClusterLink::SendLeasedLookup(PathReference path, TimePoint deadline) {
   LookupPathRequest request{.base = path.base, .includes_base = path.path.empty()};
   if (!request.includes_base) request.names.push_back(path.path);
   SF_CO_ASSIGN_OR_RETURN(LookupPathReply reply, co_await LookUpNames(request, deadline));

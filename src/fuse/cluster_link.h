@@ -87,6 +87,7 @@ class ClusterLink {
 
  private:
   Task<Result<FileInfo>> SendLookup(PathReference path, TimePoint deadline);
+  Task<Result<FileInfo>> SendLeasedLookup(PathReference path, TimePoint deadline);
   Task<Status> RunUnderLocks(SessionId session, Task<Status> write);
 
   EventLoop& loop_;

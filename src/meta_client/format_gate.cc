@@ -11,6 +11,11 @@ bool FormatGate::IsActive(std::uint32_t version) {
   return version <= active_version_;
 }
 
+void FormatGate::Reset() {
+  active_version_ = 0;
+  next_fetch_time_ = TimePoint::min();
+}
+
 Task<> FormatGate::FetchActiveVersion() {
   next_fetch_time_ = meta_.loop().Now() + kRefreshInterval;
   const GetActiveFormatRequest request;

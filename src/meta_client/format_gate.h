@@ -15,6 +15,8 @@ class FormatGate {
   // Never waits. It fetches the cluster's active version in the background, at most once in
   // kRefreshInterval, and returns false until the first reply.
   bool IsActive(std::uint32_t version);
+  // Call it when a request has failed with EPROTONOSUPPORT. It restores the initial state.
+  void Reset();
 
  private:
   Task<> FetchActiveVersion();

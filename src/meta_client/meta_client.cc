@@ -3,6 +3,7 @@
 #include <iterator>
 
 #include "base/scope_exit.h"
+#include "protocol/format_messages.h"
 #include "protocol/meta_space_messages.h"
 
 namespace stripeflow {
@@ -31,6 +32,16 @@ Task<Result<ByteVector>> DeferHandshakeError(Task<Result<ByteVector>> attempt,
   const auto remaining_count = std::ranges::count_if(handshake_errors, &Status::ok);
   if (!is_refused || 2 * remaining_count < std::ssize(handshake_errors)) co_return reply;
   co_return Status(ENOTCONN, reply.status().message());
+}
+
+Task<Status> CheckFormatIsActive(Channel& channel, std::uint32_t version) {
+  const GetActiveFormatRequest request;
+  SF_CO_ASSIGN_OR_RETURN(const ActiveFormat active,
+                         co_await channel.Call(request, TimePoint::max()));
+  if (version <= active.version) co_return Status();
+  co_return MakeError(EPROTONOSUPPORT,
+                      "the call needs format version {}, but active_format_version={}", version,
+                      active.version);
 }
 
 std::vector<std::unique_ptr<Channel>> CreateChannels(EventLoop& loop, Network& network,
@@ -85,10 +96,17 @@ Task<Result<ByteVector>> MetaClient::SendAttempt(std::size_t index, CallState& c
   });
   TaskScope probes;
   probes.Spawn(prober_.ProbeRepeatedly(index));
-  co_return co_await channels_[index]->CallEncoded(call.type, call.body, TimePoint::max());
+  Channel& channel = *channels_[index];
+  // A service of an earlier release closes the connection at each message that it lacks.
+  if (call.type.format_version != 0 && call.has_lost_connection)
+    SF_CO_RETURN_IF_ERROR(co_await CheckFormatIsActive(channel, call.type.format_version));
+  Result<ByteVector> reply =
+      co_await channel.CallEncoded(call.type.message_type, call.body, TimePoint::max());
+  call.has_lost_connection |= IsConnectionError(reply.status());
+  co_return reply;
 }
 
-Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector body,
+Task<Result<ByteVector>> MetaClient::CallEncoded(CallType type, ByteVector body,
                                                  TimePoint deadline) {
   CallState state{type, std::move(body), loop_.Now()};
   std::vector<Status> handshake_errors(channels_.size());
@@ -115,7 +133,7 @@ Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector bo
 
 // No outcome expires before `deadline`. So until then, kOutdatedEpochError shows that no copy was
 // applied, and the request may continue under a new id.
-Task<Result<ByteVector>> MetaClient::CallMutation(MessageType type,
+Task<Result<ByteVector>> MetaClient::CallMutation(CallType type,
                                                   Function<ByteVector(RequestId)> encode,
                                                   TimePoint deadline) {
   deadline = std::min(deadline, loop_.Now() + kMaxMutationRetryTime);

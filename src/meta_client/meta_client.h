@@ -37,18 +37,22 @@ class MetaClient {
   void SelectService(std::uint64_t seed);
 
   // Sends any request of protocol/meta_messages.h. A mutation gets a new `request_id`, under which
-  // it is applied at most once.
+  // it is applied at most once. A request with a `kFormatVersion` fails with EPROTONOSUPPORT if a
+  // service drops the connection and that version is not active, as after a restore of etcd.
   template <typename Request>
   Task<Result<typename Request::Reply>> Call(const Request& request, TimePoint deadline) {
     using Reply = typename Request::Reply;
+    CallType type{Request::kType};
+    if constexpr (requires { Request::kFormatVersion; })
+      type.format_version = Request::kFormatVersion;
     if constexpr (requires { request.request_id; }) {
       auto encode = [mutation = request](RequestId id) mutable {
         mutation.request_id = id;
         return Encode(mutation);
       };
-      return Channel::DecodeReply<Reply>(CallMutation(Request::kType, std::move(encode), deadline));
+      return Channel::DecodeReply<Reply>(CallMutation(type, std::move(encode), deadline));
     } else {
-      return Channel::DecodeReply<Reply>(CallEncoded(Request::kType, Encode(request), deadline));
+      return Channel::DecodeReply<Reply>(CallEncoded(type, Encode(request), deadline));
     }
   }
 
@@ -77,19 +81,24 @@ class MetaClient {
   void UpdateView(ClusterView view);
 
  private:
+  struct CallType {
+    MessageType message_type = 0;
+    std::uint32_t format_version = 0;  // 0 if every supported version has the message.
+  };
   struct CallState {
-    MessageType type = 0;
+    CallType type;
     ByteVector body;
     TimePoint start_time;
     std::vector<std::size_t> pending_indexes;  // Of the services that have the request.
+    bool has_lost_connection = false;
   };
 
-  Task<Result<ByteVector>> CallEncoded(MessageType type, ByteVector body, TimePoint deadline);
+  Task<Result<ByteVector>> CallEncoded(CallType type, ByteVector body, TimePoint deadline);
   Task<Result<ByteVector>> SendAttempt(std::size_t index, CallState& call);
   // Waits until the service at `index` may get a copy. Returns true for a speculative one, whose
   // original is in a service that still answers probes.
   Task<bool> WaitUntilCopyIsDue(std::size_t index, const CallState& call);
-  Task<Result<ByteVector>> CallMutation(MessageType type, Function<ByteVector(RequestId)> encode,
+  Task<Result<ByteVector>> CallMutation(CallType type, Function<ByteVector(RequestId)> encode,
                                         TimePoint deadline);
   Task<Result<EntryVersion>> ReadEntryVersion(PathReference path, TimePoint deadline);
   Task<Status> FetchView(TimePoint deadline);

@@ -195,7 +195,13 @@ Task<Result<FileInfo>> LookUpInWalk(Shard& shard, pid_t thread_id, WalkPtr walk,
     origin.start_time = shard.loop().Now();
     co_return co_await shard.link().LookUpPath(std::move(path));
   }
-  if (is_first) SF_CO_RETURN_IF_ERROR(co_await FetchWalk(shard, *walk));
+  if (is_first) {
+    const Status status = co_await FetchWalk(shard, *walk);
+    // A restore of etcd has lowered the active format version.
+    if (status.code() == EPROTONOSUPPORT)
+      co_return co_await LookUpInWalk(shard, thread_id, nullptr, std::move(path), origin);
+    SF_CO_RETURN_IF_ERROR(status);
+  }
   if (walk->is_repeated && walk->answered_count == 0)
     walks.AddRepeatedRename(thread_id, {walk->call, walk->source_name});
   origin.start_time = walk->start_time;

@@ -1,7 +1,9 @@
 #include "meta_client/format_gate.h"
 
 #include "net/latest_format.h"
+#include "net/service.h"
 #include "protocol/format_messages.h"
+#include "protocol/meta_path_messages.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -21,6 +23,21 @@ TEST_F(FormatGateTest, OpensOnlyAfterTheUpgradeOfAnOlderCluster) {
   EXPECT_FALSE(gate.IsActive(kLatestFormatVersion));
   simulator_.RunFor(1s);
   EXPECT_TRUE(gate.IsActive(kLatestFormatVersion));
+}
+
+TEST_F(FormatGateTest, AServiceOfTheReleaseBeforeFailsALaterMessageAtOnce) {
+  simulator::Process process(simulator_, "old");
+  const auto service = *Service::Create(process.loop(), process.network(), {"old:7000"});
+  service->HandleCalls<GetActiveFormatRequest>(
+      [](CallContext&, GetActiveFormatRequest) -> Task<Result<ActiveFormat>> {
+        co_return ActiveFormat{kWireFormatVersion};
+      });
+  ClientProcess client(simulator_, "mount", {"old:7000"}, {});
+  const LookupPathRequest request{.base = kRootDirectoryId, .names = {"file"}};
+  std::vector<Task<Result<LookupPathReply>>> calls;
+  while (calls.size() < 8) calls.push_back(client.meta.Call(request, GetDeadline()));
+  for (const auto& reply : RunTask(WhenAll(std::move(calls))))
+    EXPECT_EQ(reply.status().code(), EPROTONOSUPPORT);
 }
 
 }  // namespace
