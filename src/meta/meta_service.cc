@@ -81,7 +81,7 @@ constexpr bool kNeedsWitnesses =
               ReportUnreachableRequest, OpenSessionRequest, CloseSessionRequest,
               ReleaseOrphanRequest, GetClaimRequest, AnswerClaimRequest, ListMountsRequest,
               ForgetMountRequest, FindMovedFileRequest, GetExtendedAttributesRequest,
-              UpdateWriteIntentsRequest>;
+              UpdateWriteIntentsRequest, GetActiveFormatRequest>;
 
 // These are routed by RouteLookup, and wait only for the witnesses of the changes that they show.
 template <typename Request>

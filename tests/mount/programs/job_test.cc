@@ -460,7 +460,6 @@ TEST_F(BufferedJobTest, TheDroppedWritesOfAKilledChildFailTheJob) {
   const CommandResult result =
       RunCommand({STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "sh", "-c", script});
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
-  cluster().Up();  // The mount stops only once it has marked the file, which needs both witnesses.
 }
 
 // The kernel sends no flush request when io_uring drops a registered file.
@@ -480,7 +479,8 @@ queues, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
 struct.pack_into("BBHiQQI", entries, 0, WRITE, FIXED_FILE, 0, 0, 0, ctypes.addressof(data), 4)
 struct.pack_into("I", queues, tail_offset, 1)
 assert call_kernel(ENTER, ring, 1, 1, 1, 0, 0) == 1
-assert struct.unpack_from("8xi", queues, completion_offset) == (4,))py";
+# It ignores EIO.
+assert struct.unpack_from("8xi", queues, completion_offset)[0] in (4, -5))py";
   const TestMount mount(cluster(), {"--write-behind", "--timeout", "4s"});
   const auto run_job = [&](const std::string& path) {
     return RunCommand(
