@@ -37,6 +37,7 @@
 #include "protocol/size_batch_messages.h"
 #include "protocol/size_watch_messages.h"
 #include "protocol/status_messages.h"
+#include "protocol/write_intent_messages.h"
 
 namespace stripeflow::fuzz {
 
@@ -79,8 +80,8 @@ using MetaRequests = std::tuple<
     GetSupportedFormatsRequest, GetActiveFormatRequest, ActivateFormatRequest, SetGuarantorsRequest,
     ReportFreeSpaceRequest, PublishClaimRequest, GetClaimRequest, AnswerClaimRequest,
     KeepFileRequest, ListMountsRequest, ForgetMountRequest, ReplaceClaimedFileRequest,
-    FindMovedFileRequest, GetExtendedAttributesRequest, SetExtendedAttributeRequest,
-    LookupPathRequest, GetAbsenceRequest>;
+    FindMovedFileRequest, GetExtendedAttributesRequest, UpdateWriteIntentsRequest,
+    SetExtendedAttributeRequest, LookupPathRequest, GetAbsenceRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>
