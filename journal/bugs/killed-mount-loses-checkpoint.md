@@ -14,6 +14,8 @@ A mount that had been cut off also marked a file that another host had emptied, 
 
 A model-run test of the operator's tools found that a copying drain beside a paused writer left the copy unmarked. The intents now move to the copy, and their later changes follow them.
 
+The first version buffered no write while one of two witnesses was down, because its query of the active format waited for them. `BufferedWriteFailureTest` found that.
+
 | Other option | Why it was not built |
 |---|---|
 | The intent in the transaction of the create | It saves one commit, but only for the creating host. A rank's `O_TRUNC` would then delete the intents of ranks that have only opened the file. |

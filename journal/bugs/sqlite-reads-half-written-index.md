@@ -1,7 +1,7 @@
 # SQLite in WAL mode read half of a transaction of another host
 
 **Found by** a model-run test of a suspicion in the known issues. One process updated 300 rows in each transaction, and two on another mount read eight of them. Without any fault, 699 of 6,388 queries saw rows of two transactions. On one mount, none of 6,243 did.
-The first nine runs showed nothing: the log was reset at 1,000 frames, before its page numbers leave the first page of the index. The bug needed `wal_autocheckpoint=0`, and a long reader or a large transaction should act alike.
+The first eleven runs showed nothing, probably because the log was reset at 1,000 frames, before its page numbers leave the first page of the index. The bug needed `wal_autocheckpoint=0`, and a long reader or a large transaction should act alike.
 
 **Cause.** The writer stores its entries in the mapped `-shm` file, and then the header. A reader takes no lock that excludes it, and relies on that order. The mount wrote the dirty pages back concurrently, so the header could arrive first.
 The reader then cached old pages under the new header.
