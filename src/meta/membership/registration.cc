@@ -1,6 +1,7 @@
 #include "meta/membership/registration.h"
 
 #include "meta/active_format.h"
+#include "meta/membership/disk_host.h"
 #include "meta/membership/failure_domains.h"
 #include "meta/membership/log_positions.h"
 #include "meta/membership/shard_moves.h"
@@ -43,14 +44,18 @@ Status CheckPredecessor(const RegisterRequest& request, const Stored<ServerRecor
   // A restore may have lost the registration by which this disk replaced the recorded one.
   const bool is_later_disk =
       restored_disk.exists() && request.disk_incarnation > restored_disk.value;
-  // A replaced host that starts again must not wait for the next stop of its replacement.
-  const bool has_live_replacement = request.disk_incarnation != 0 && record.is_live &&
-                                    shard.acting_owner == kNoServer &&
-                                    request.address != record.address;
-  if ((request.is_returning || has_live_replacement) && request.disk_id != record.disk_id &&
+  // A replaced host that starts again must not wait for the next stop of its replacement. A disk
+  // that was only mounted late returns on the host of the empty one.
+  const std::string disk_address = GetDiskAddress(record, shard);
+  const bool has_live_replacement =
+      record.is_live && shard.acting_owner == kNoServer && request.address != disk_address;
+  const bool is_replaced =
+      request.disk_incarnation != 0 &&
+      (has_live_replacement || HaveDifferentHosts(request.address, disk_address));
+  if ((request.is_returning || is_replaced) && request.disk_id != record.disk_id &&
       !is_later_disk) {
     return MakeError(kSupersededError, "server={} was replaced by the process at {}",
-                     request.server, record.address);
+                     request.server, disk_address.empty() ? record.address : disk_address);
   }
   const bool holds_same_lock =
       !request.lock_identity.empty() && request.lock_identity == record.lock_identity;

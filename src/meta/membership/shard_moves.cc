@@ -1,5 +1,6 @@
 #include "meta/membership/shard_moves.h"
 
+#include "meta/membership/disk_host.h"
 #include "protocol/shard_map.h"
 
 namespace stripeflow::meta {
@@ -51,6 +52,7 @@ Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache&
     shard.value.disk_incarnation = record.incarnation;
     shard.value.absence_ns = 0;
   }
+  SaveDiskAddress(record, state);
   state.acting_owner = request.acting_owner;
   state.is_recalled = false;
   // A disk has registered, but has never served.
@@ -63,7 +65,6 @@ Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache&
   // The disk id, the pending repair and the published progress stay those of the disk.
   record.address = request.address;
   ++record.incarnation;
-  record.lock_identity.clear();
   record.is_live = record.is_expired = record.is_shut_down = false;
   WriteServer(operation, id, record);
   operation.Write(kServerLeases.GetKey(id), lease.value);

@@ -66,8 +66,9 @@ Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, Vi
     SnapshotEntry& entry = snapshot.entries.emplace_back();
     entry.id = static_cast<ServerId>(kServers.ParseId(stored.key));
     SF_CO_ASSIGN_OR_RETURN(entry.server, DecodeValue<ServerRecord>(stored));
-    entry.server.lock_identity.clear();
     entry.shard = shards[entry.id];
+    // That of an acting owner is the address of the disk.
+    if (entry.shard.state.acting_owner == kNoServer) entry.server.lock_identity.clear();
     entry.position = leases[entry.id].position;
     if (const ServerInfo* info = view->FindServer(entry.id)) {
       entry.domain = info->domain;

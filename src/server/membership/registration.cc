@@ -109,8 +109,13 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
     co_await SleepFor(meta.loop(), kHeartbeatInterval);
     SF_CO_ASSIGN_OR_RETURN(view, co_await WaitForView(meta, options.server_id));
   }
-  if (options.is_replacement && view.FindServer(options.server_id) == nullptr) {
-    co_return MakeError(ENXIO, "the cluster has no server={} to replace", options.server_id);
+  if (options.is_replacement) {
+    const ServerInfo* replaced = view.FindServer(options.server_id);
+    if (replaced == nullptr)
+      co_return MakeError(ENXIO, "the cluster has no server={} to replace", options.server_id);
+    // A disk that was itself replaced registers like a new one, so that it is not refused.
+    if (!request.is_returning && request.disk_incarnation < replaced->incarnation)
+      request.disk_incarnation = 0;
   }
   SF_CO_ASSIGN_OR_RETURN(
       const StoreIdentity identity,

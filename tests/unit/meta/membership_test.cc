@@ -123,7 +123,6 @@ TEST_F(MembershipTest, ReplacementWaitsUntilTheOldLeaseHasEnded) {
   EXPECT_EQ(GetCode(heartbeat), kSupersededError);
 }
 
-// A known issue: it looks like a disk that was mounted late.
 TEST_F(MembershipTest, AReplacedDiskIsRefusedWhileItsReplacementIsDown) {
   RegisterRequest old_disk = MakeRegistration(0);
   old_disk.disk_incarnation = Register(old_disk)->incarnation;
@@ -133,8 +132,18 @@ TEST_F(MembershipTest, AReplacedDiskIsRefusedWhileItsReplacementIsDown) {
   ASSERT_EQ(GetCode(HeartbeatRequest{0, Register(replacement)->incarnation}), 0);
   EXPECT_EQ(Register(old_disk).status().code(), kSupersededError);
   simulator_.RunFor(2 * kLeaseExpiryTime);
-  test::ExpectKnownFailure(Register(old_disk).status().code(), /*failure=*/0,
-                           /*success=*/kSupersededError);
+  EXPECT_EQ(Register(old_disk).status().code(), kSupersededError);
+}
+
+TEST_F(MembershipTest, ADiskThatWasMountedLateTakesItsIdBackFromAnEmptyOne) {
+  RegisterRequest late_disk = MakeRegistration(0);
+  late_disk.disk_incarnation = Register(late_disk)->incarnation;
+  RegisterRequest empty_disk = MakeRegistration(0);
+  empty_disk.address = "server0:7001";
+  ++empty_disk.disk_id;
+  ASSERT_TRUE(Register(empty_disk).ok());
+  simulator_.RunFor(2 * kLeaseExpiryTime);
+  EXPECT_TRUE(Register(late_disk).ok());
 }
 
 TEST_F(MembershipTest, ReplacementOfADeadServerOutlastsRestartsOfTheServices) {
