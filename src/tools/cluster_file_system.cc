@@ -1,6 +1,7 @@
 #include "api/directory.h"
 #include "meta_client/name_removal.h"
 #include "protocol/meta_removal_messages.h"
+#include "protocol/rebalance_messages.h"
 #include "tools/file_system.h"
 
 namespace stripeflow {
@@ -20,6 +21,29 @@ Outcome AddPath(Outcome outcome, const std::string& display_path) {
     message.remove_prefix(separator_index + 2);
   }
   return MakeError(status.code(), "{}: {}", display_path, message);
+}
+
+// Returns the latest copy of `file`, or ESTALE unless a rebalance has moved it.
+Result<Directory> FindMovedFile(const Directory& file) {
+  const FindMovedFileRequest request{file.id()};
+  internal::ClientState& client = *file.state();
+  const auto find_copy = [&](internal::IoThread& thread) {
+    return thread.meta().Call(request, client.GetDeadline());
+  };
+  SF_ASSIGN_OR_RETURN(const FileInfo copy, client.Run<Result<FileInfo>>(find_copy));
+  return Directory(file.state(), copy.id);
+}
+
+// Returns `query(file)`, and repeats it on the copy if a rebalance has moved `file`.
+template <typename Query>
+std::invoke_result_t<Query, const Directory&> QueryCurrentFile(Directory file, const Query& query) {
+  while (true) {
+    auto result = query(file);
+    if (result.status().code() != ESTALE) return result;
+    Result<Directory> copy = FindMovedFile(file);
+    if (copy.status().code() == ESTALE) return result;
+    SF_ASSIGN_OR_RETURN(file, std::move(copy));
+  }
 }
 
 class ClusterFile final : public FileAccess {
@@ -42,8 +66,16 @@ class ClusterFile final : public FileAccess {
   // Every write is durable when it returns.
   Status Flush() override { return {}; }
   Result<std::uint64_t> GetId() const override { return file_.id(); }
+  Result<bool> IsSameFile(std::uint64_t id) const override {
+    if (id == file_.id()) return true;
+    const Result<Directory> copy = FindMovedFile({metadata_.state(), id});
+    if (copy.status().code() == ESTALE) return false;
+    SF_RETURN_IF_ERROR(copy);
+    return copy->id() == file_.id();
+  }
   Result<FileAttributes> GetAttributes() const override {
-    return AddPath(metadata_.Stat(""), display_path_);
+    const auto get_attributes = [](const Directory& file) { return file.Stat(""); };
+    return AddPath(QueryCurrentFile(metadata_, get_attributes), display_path_);
   }
   Status SetAttributes(const AttributeUpdate& update) override {
     return AddPath(metadata_.SetAttributes("", update), display_path_);
@@ -108,8 +140,9 @@ class ClusterFileSystem final : public FileSystem {
     return AddPath(directory_.StatWithoutSize(path), FormatPath(path));
   }
   Result<ExtendedMetadata> GetExtendedMetadata(const std::string& path, std::uint64_t id) override {
-    const Directory file(directory_.state(), id);
-    SF_ASSIGN_OR_RETURN(auto reply, AddPath(file.GetExtendedAttributes(), FormatPath(path)));
+    auto query =
+        QueryCurrentFile({directory_.state(), id}, std::mem_fn(&Directory::GetExtendedAttributes));
+    SF_ASSIGN_OR_RETURN(auto reply, AddPath(std::move(query), FormatPath(path)));
     return ExtendedMetadata{reply.file.mode, std::move(reply.attributes)};
   }
   Status SetExtendedAttribute(const std::string& path, std::uint64_t id, const std::string& name,

@@ -64,8 +64,8 @@ std::vector<Extent> SelectHoles(const std::vector<Extent>& zero_runs, FileAccess
 Result<std::unique_ptr<FileAccess>> OpenSource(const FileCopy& copy, const CopyOptions& options) {
   SF_ASSIGN_OR_RETURN(auto source, copy.source.directory->Open(copy.source.path, {}));
   if (!S_ISREG(copy.attributes.mode)) return source;
-  SF_ASSIGN_OR_RETURN(const std::uint64_t id, source->GetId());
-  if (id != copy.attributes.id) {
+  SF_ASSIGN_OR_RETURN(const bool is_same_file, source->IsSameFile(copy.attributes.id));
+  if (!is_same_file) {
     return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
   }
   if (options.salvage == nullptr) return source;

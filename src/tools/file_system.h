@@ -35,6 +35,11 @@ class FileAccess {
   virtual Status Flush() = 0;
   // As in FileAttributes::id.
   virtual Result<std::uint64_t> GetId() const = 0;
+  // Whether it is the file `id`, or a rebalance has replaced that by it.
+  virtual Result<bool> IsSameFile(std::uint64_t id) const {
+    SF_ASSIGN_OR_RETURN(const std::uint64_t own_id, GetId());
+    return own_id == id;
+  }
   virtual Result<FileAttributes> GetAttributes() const = 0;
   virtual Status SetAttributes(const AttributeUpdate& update) = 0;
   // Returns false only if the range is known to be a hole.
