@@ -141,6 +141,23 @@ TEST(UsageTest, AnOpenFileGivesAnErrorAfterAChangeOfKeys) {
   EXPECT_EQ(file.Write(0, AsBytes(address)).code(), EACCES);
 }
 
+TEST(UsageTest, AnOpenFileGivesAnErrorAfterAChangeOfKeysAndOfItsServersAddress) {
+  const TestCluster cluster({"--servers", "1"});
+  // As above, no other process gets this port.
+  const std::string meta_address =
+      GetValue(ConfigFile::Load(cluster.GetConfigPath())).GetList("meta").at(0);
+  cluster.Stop(Server(0));
+  cluster.Start(Server(0), {"--listen", GetValue(SplitAddress(meta_address)).host + ":9025"});
+  cluster.Up();
+  const Client client = cluster.Connect({.timeout = 1min});
+  const File file = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
+  cluster.Down();
+  ASSERT_TRUE(
+      IsOk(WriteTextFile(cluster.directory().GetPath("cluster.key"), std::string(64, '1'), 0600)));
+  cluster.Up();
+  EXPECT_EQ(file.Write(0, AsBytes("text")).code(), EACCES);
+}
+
 TEST(UsageTest, AWrongKeyIsRefusedBesideAStoppedService) {
   const TestCluster cluster({"--servers", "1", "--metas", "3"});
   cluster.Stop(Meta(0));

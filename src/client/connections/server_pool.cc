@@ -39,6 +39,7 @@ void ServerPool::RefreshView() {
 Task<> ServerPool::RunRefresh() {
   while (std::exchange(is_refresh_requested_, false)) {
     const auto view = co_await meta_.GetView(Duration::zero(), loop_.Now() + kRefreshTimeout);
+    is_key_refused_ = view.status().code() == EACCES;
     // After a failure, the requests that still cannot connect ask again.
     if (view.ok()) {
       channels_.Update(*meta_.cached_view());

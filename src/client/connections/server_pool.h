@@ -32,6 +32,8 @@ class ServerPool {
   Task<Status> LoadView(TimePoint deadline);
   // Updates the addresses in the background, at a limited rate.
   void RefreshView();
+  // Whether the metadata services have refused the key at the latest refresh.
+  bool is_key_refused() const { return is_key_refused_; }
   const ClusterSettings& GetSettings() const { return meta_.cached_view()->settings; }
   ServerLink& GetLink(ServerId server);
   // As for ServerLink. It creates no link.
@@ -63,6 +65,7 @@ class ServerPool {
   std::unordered_map<ServerId, ServerLink> links_;
   ReachabilityCheck reachability_{*this, meta_};
   bool is_refresh_requested_ = false;
+  bool is_key_refused_ = false;
   TaskScope refreshes_;
 };
 

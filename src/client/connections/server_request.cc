@@ -40,6 +40,10 @@ Task<Status> ServerRequest::WaitForRetry(Status error) {
     // Unless the metadata services refuse the key too, another cluster has the server's address.
     const auto view = co_await meta.GetView(0s, loop.Now() + kLookupTimeout);
     if (view.status().code() != EACCES) last_error_ = Status(ENOTCONN, last_error_.message());
+  } else if (IsConnectionError(last_error_) && call_.servers().is_key_refused()) {
+    // The server may have a new address, which only a client with the new key can learn.
+    const auto view = co_await meta.GetView(0s, loop.Now() + kLookupTimeout);
+    if (view.status().code() == EACCES) last_error_ = view.status();
   }
   TimePoint retry_time;
   if (IsConnectionError(last_error_)) {
