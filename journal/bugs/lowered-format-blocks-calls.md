@@ -1,6 +1,6 @@
 # A running mount waited after a return to the release before
 
-**Found by** reading the code, and then shown with the programs of release 0.5.0.
+**Found** in the list of known issues, and shown with the programs of release 0.5.0.
 
 **Symptom.** A backup from before `upgrade-format` was restored, and the services of 0.5.0 were started. The next `stat` on a newer mount gave `EIO` after its timeout.
 

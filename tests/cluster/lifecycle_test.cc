@@ -158,6 +158,36 @@ TEST(LifecycleTest, AReplacedHostExitsForGoodBesideItsReplacement) {
   EXPECT_EQ(result.exit_status, 3);
 }
 
+TEST(LifecycleTest, OnlyTheOperatorReturnsAnIdToAReplacedHostAfterAFailover) {
+  const TestCluster cluster({"--servers", "4", "--lease-duration", "5s"});
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  const std::string old_directory = cluster.GetScratchPath("old");
+  cluster.Stop(Server(2));
+  std::filesystem::rename(cluster.GetDataDirectory(Server(2)), old_directory);
+  cluster.Up();
+  cluster.WaitUntilHealthy();
+  cluster.Kill(Server(2));
+  ASSERT_TRUE(
+      WaitUntil([&] { return cluster.GetStatus()["servers"][2]["state"] == "failed-over"; }));
+
+  Arguments arguments = {
+      "server",           "--config",    cluster.directory().GetPath("server-2.toml"),
+      "--data-directory", old_directory, "--listen",
+      "127.0.0.2:0"};
+  const CommandResult result = cluster.Run(arguments);
+  EXPECT_THAT(result.error_output, HasSubstr("was replaced by the process at 127.0.0.1:"));
+  ASSERT_EQ(result.exit_status, 3);
+
+  arguments.insert(arguments.begin() + 1, "replace");
+  const auto server = cluster.Spawn(arguments);
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+  EXPECT_TRUE(WaitUntil([&] {
+    const ClusterView view = GetValue(monitor->CallMeta(GetClusterViewRequest(), 1min));
+    return view.FindServer(2)->HasLiveDisk() && !view.FindServer(2)->needs_repair;
+  }));
+  EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
+}
+
 TEST(LifecycleTest, UpRefusesToStartWithoutTheDisks) {
   const TestCluster cluster({"--servers", "3"});
   ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
@@ -356,6 +386,39 @@ TEST(LifecycleTest, ARecoveredCopyReadsNoHolesFromADiskThatWasLostAfterTheRestor
   }
   ASSERT_TRUE(IsOk(recovery.get()));
   EXPECT_EQ(open_file().Read(0, data).status().code(), EIO);
+}
+
+TEST(LifecycleTest, CopiesAreRecoveredWhileAServerIsAbsent) {
+  const TestCluster cluster({"--servers", "4", "--lease-duration", "5s"});
+  const ByteVector expected = GenerateBytes(kMiB, 1);
+  const std::array paths = {"/moved", "/other"};
+  for (const char* path : paths) {
+    const File file = GetValue(cluster.Connect().Open(path, {.can_write = true, .creates = true}));
+    ASSERT_TRUE(IsOk(file.Write(0, expected)));
+  }
+  BackUpEtcd(cluster);
+  cluster.Up();
+  cluster.WaitUntilHealthy();
+  ASSERT_TRUE(IsOk(cluster.Run({"cp", "sf:/moved", "sf:/moved"})));
+  RestoreEtcd(cluster);
+  cluster.WaitUntilHealthy();
+  cluster.Kill(Server(2));
+  ASSERT_TRUE(
+      WaitUntil([&] { return cluster.GetStatus()["servers"][2]["state"] == "failed-over"; }));
+
+  const auto expect_intact_files = [&] {
+    for (const char* path : paths) {
+      ByteVector actual(kMiB);
+      ASSERT_TRUE(IsOk(GetValue(cluster.Connect().Open(path, {})).Read(0, actual))) << path;
+      EXPECT_TRUE(actual == expected) << path;
+    }
+  };
+  EXPECT_EQ(ParseJsonOutput(cluster.Run({"reclaim", "--recover-copies", "--json"})),
+            nlohmann::json({{"recovered_file_count", 1}}));
+  expect_intact_files();
+  cluster.Up();
+  cluster.WaitUntilHealthy();
+  expect_intact_files();
 }
 
 TEST(LifecycleTest, AServerIsNotRemovedWhileFilesOfANewerBackupAreKept) {

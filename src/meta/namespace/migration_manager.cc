@@ -116,13 +116,18 @@ Task<Result<EmptyReply>> StageReplacement(Operation& operation,
 
 Task<Status> MigrationManager::ApplyStagedReplacements(OperationRunner& runner) {
   const KeyRange range = kStagedReplacements.GetRange(0, kStagedPageSize);
+  const auto apply_replacement = [&](const std::string& key) -> Task<Status> {
+    auto apply = runner.Run<EmptyReply>(
+        [&](Operation& operation) { return ApplyStagedReplacement(operation, key); });
+    co_return (co_await apply).status();
+  };
   for (bool has_more = true; has_more;) {
     SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(runner.store(), range));
-    for (const KeyValue& entry : page.entries) {
-      auto apply = runner.Run<EmptyReply>(
-          [&](Operation& operation) { return ApplyStagedReplacement(operation, entry.key); });
-      SF_CO_RETURN_IF_ERROR(co_await apply);
-    }
+    // The cluster is stopped meanwhile, so the replacements share their round trips to etcd.
+    std::vector<Task<Status>> replacements;
+    replacements.reserve(page.entries.size());
+    for (const KeyValue& entry : page.entries) replacements.push_back(apply_replacement(entry.key));
+    SF_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(std::move(replacements)));
     has_more = page.has_more;
   }
   co_return Status();

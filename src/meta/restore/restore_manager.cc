@@ -151,7 +151,7 @@ void EndIncarnations(SnapshotEntry& entry, bool has_reported) {
   }
 }
 
-void WriteEntry(Operation& operation, SnapshotEntry entry,
+void WriteEntry(Operation& operation, SnapshotEntry entry, bool keeps_awaited_state,
                 const std::vector<SkippedFiles>& skipped_files) {
   const auto write_or_delete = [&](const Table& table, bool exists, const auto& value) {
     if (exists && !entry.server.is_removed) {
@@ -165,8 +165,10 @@ void WriteEntry(Operation& operation, SnapshotEntry entry,
   write_or_delete(kShards, true, entry.shard);
   write_or_delete(kServerLeases, true, ServerProgress{.position = entry.position});
   write_or_delete(kDomains, !entry.domain.name.empty(), entry.domain);
-  write_or_delete(kAwaitedServers, !entry.shard.state.is_rebuilt && !entry.shard.state.is_retired,
-                  Marker());
+  if (!keeps_awaited_state) {
+    write_or_delete(kAwaitedServers, !entry.shard.state.is_rebuilt && !entry.shard.state.is_retired,
+                    Marker());
+  }
   write_or_delete(kSingleDomainServers, entry.has_single_domain_file, Marker());
   const auto skipped = std::ranges::find(skipped_files, entry.id, &SkippedFiles::server);
   const bool has_skipped_files = skipped != skipped_files.end();
@@ -326,6 +328,7 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
     if (snapshot.has_domain_change) operation.Write(kDomainChangeKey, Marker());
   }
 
+  SF_CO_ASSIGN_OR_RETURN(const bool is_lossless, co_await IsRestoreLossless(operation, restore));
   const std::size_t end =
       std::min(restore.rewritten_count + kBatchServerCount, snapshot.entries.size());
   for (; restore.rewritten_count < end; ++restore.rewritten_count) {
@@ -335,7 +338,8 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
                     is_acting ? entry.shard.disk_incarnation : entry.server.incarnation);
     EndIncarnations(entry, reporters.contains(entry.id));
     if (!entry.shard.state.is_rebuilt) OrderFullRepair(entry.server, restore.retained_ids.end);
-    WriteEntry(operation, std::move(entry), snapshot.skipped_files);
+    const bool keeps_awaited_state = is_lossless && !reporters.contains(entry.id);
+    WriteEntry(operation, std::move(entry), keeps_awaited_state, snapshot.skipped_files);
   }
   restore.is_pending = end < snapshot.entries.size();
   if (restore.is_pending) {

@@ -7,6 +7,7 @@
 
 #include "etcd/rollback_record.h"
 #include "meta/namespace/file_id_floor.h"
+#include "meta/restore/awaited_servers.h"
 #include "meta/restore/generation.h"
 #include "meta/restore/revision_mapper.h"
 #include "meta/restore/skipped_files.h"
@@ -235,7 +236,9 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore(bool keeps_staged_replacem
     // The servers that the backup names may have left.
     operation.Write(kWitnessesKey, WitnessRecord());
     operation.transaction().deletions.push_back(kRestoreReports.GetRange());
-    if (!keeps_staged_replacements) {
+    if (keeps_staged_replacements) {
+      SF_CO_RETURN_IF_ERROR(co_await MarkRestoreLossless(operation, generation));
+    } else {
       operation.transaction().deletions.push_back(kStagedReplacements.GetRange());
       operation.Delete(kUnlistedCopiesKey);
     }

@@ -61,6 +61,7 @@ void WriteSkippedFiles(Operation& operation, const SkippedFiles& record) {
 
 Task<Status> ListRecoveredCopy(Operation& operation, FileId id) {
   SF_CO_ASSIGN_OR_RETURN(auto copies, co_await operation.Read<FileIdRanges>(kRecoveredCopiesKey));
+  if (ContainsId(copies.value, id)) co_return Status();
   const std::size_t max_range_count = std::max(copies.value.size(), kMaxCopyRangeCount);
   AddCopyIds(copies.value, {id, id + 1});
   if (copies.value.size() <= max_range_count) {
@@ -181,6 +182,7 @@ Task<Status> NoteRecoveredCopy(Operation& operation, const FileInfo& copy,
       continue;
     stored.value.server = id;
     FileIdRange& ids = stored.value.recovered_ids;
+    if (ids.Contains(copy.id)) continue;
     ids = {ids.empty() ? copy.id : std::min(ids.begin, copy.id), std::max(ids.end, copy.id + 1)};
     WriteSkippedFiles(operation, stored.value);
   }

@@ -27,6 +27,7 @@ Task<Status> NoteLossOfSkippedFiles(Operation& operation, ServerId id, Incarnati
 
 // Call it when `copy`, whose migration began at `migration_revision`, gets a new record in etcd.
 // Fails with EOVERFLOW if its id exceeds kMaxCopyRangeCount, except after AllowUnlistedCopies.
+// A repetition writes nothing, so staged replacements do not conflict with each other.
 Task<Status> NoteRecoveredCopy(Operation& operation, const FileInfo& copy,
                                Revision migration_revision);
 

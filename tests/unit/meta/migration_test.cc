@@ -1,6 +1,7 @@
 #include "meta/restore/skipped_files.h"
 #include "meta_client/meta_session.h"
 #include "protocol/migration_messages.h"
+#include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -68,11 +69,33 @@ TEST_F(MigrationTest, ACopyThatALaterRestoreCouldDamageIsRecoveredOnlyBeforeADel
   for (FileId index = 0; index < kMaxCopyRangeCount; ++index)
     ASSERT_EQ(GetCode(make_request(kFirstCopyId + 3 * index)), 0);
   const ReplaceFileRequest request = make_request(kFirstCopyId - 2);
-  EXPECT_EQ(GetCode(request), EOVERFLOW);
+  // A known issue: the list of recovered copies has a bound.
+  test::ExpectKnownFailure(GetCode(request), /*failure=*/EOVERFLOW, /*success=*/0);
   EXPECT_EQ(GetCode(StageReplacementRequest{request}), EOVERFLOW);
   EXPECT_EQ(GetCode(make_request(kFirstCopyId + 1)), 0);  // It extends a range.
   ASSERT_EQ(GetCode(AllowUnlistedCopiesRequest()), 0);
   EXPECT_EQ(GetCode(request), 0);
+}
+
+TEST_F(MigrationTest, StagedReplacementsShareTheirRoundTripsToEtcd) {
+  constexpr FileId kFileCount = 600;
+  constexpr FileId kFirstCopyId = 1'000'000;
+  for (FileId index = 0; index < kFileCount; ++index) {
+    const FileInfo original = *Create(fmt::format("/{}", index));
+    const ReplaceFileRequest request{.original = original,
+                                     .copy = kFirstCopyId + index,
+                                     .creates_copy = true,
+                                     .origin = {.layout = original.layout}};
+    ASSERT_EQ(GetCode(StageReplacementRequest{request}), 0);
+  }
+  faults_.request_delay = 10ms;
+  ASSERT_EQ(GetCode(ApplyStagedReplacementsRequest()), 0);
+  while (CountKeys(kStagedReplacements) == kFileCount) simulator_.RunFor(faults_.request_delay);
+  FileId round_trip_count = 0;
+  for (; CountKeys(kStagedReplacements) != 0; ++round_trip_count)
+    simulator_.RunFor(faults_.request_delay);
+  EXPECT_LT(round_trip_count, kFileCount);
+  EXPECT_EQ(CountKeys(kMigratedFiles), kFileCount);
 }
 
 TEST_F(MigrationTest, AListingShortensAPathThatExceedsAMessage) {
