@@ -1,5 +1,3 @@
-#include <mutex>
-
 #include "base/text_file.h"
 #include "cluster/claim_publisher.h"
 #include "cluster/drain.h"
@@ -56,11 +54,8 @@ TEST_F(MovedSourceTest, AMoveAfterTheListingDoesNotFailTheCopy) {
 }
 
 TEST_F(MovedSourceTest, AMoveDuringTheCopyDoesNotFailIt) {
-  std::once_flag flag;
-  options_.on_progress = [&](std::uint64_t /*copied_size*/, std::uint64_t /*total_size*/) {
-    std::call_once(flag, [&] { EXPECT_TRUE(IsOk(MoveSource())); });
-    return Status();
-  };
+  // It runs after the source is opened, and before the first read.
+  options_.accepts_target = [&](const FileAttributes& /*target*/) { return MoveSource().ok(); };
   ExpectCompleteCopy();
 }
 
