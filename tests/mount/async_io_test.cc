@@ -11,6 +11,7 @@
 
 #include "base/scope_exit.h"
 #include "base/text_file.h"
+#include "fuse/inodes/inflated_size.h"
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -132,6 +133,25 @@ TEST_P(AsyncIoTest, AWriterWithAFileSizeLimitOverwritesTheStartOfItsLastWrite) {
     return 0;
   });
   EXPECT_EQ(writer.Wait(), 0);
+}
+
+// Each truncate to a smaller size takes one step of the inflation.
+TEST_P(AsyncIoTest, AnOverwriteAndAnAppendWorkAfterAnyNumberOfTruncates) {
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  CallQueue queue(GetParam());
+  for (std::uint64_t round = 0; round < 2 * kInflationStepCount; ++round) {
+    ASSERT_EQ(::ftruncate(file.get(), 0), 0);
+    struct statx inode {};
+    ASSERT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &inode), 0);
+    ASSERT_TRUE(IsInflatedOffset(inode.stx_size)) << "round=" << round;
+    queue.SubmitWrite(file, 1, "body"sv);
+    queue.SubmitWrite(file, 0, "HEAD"sv);
+    ASSERT_EQ(queue.WaitForResult(), 4);
+    ASSERT_EQ(queue.WaitForResult(), 4);
+  }
+  queue.SubmitWrite(file, 0, "!"sv, RWF_APPEND);
+  EXPECT_EQ(queue.WaitForResult(), 1);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "HEADy!");
 }
 
 // sendfile of the file's end ends the inflation.

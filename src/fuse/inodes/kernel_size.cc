@@ -247,8 +247,15 @@ Task<std::uint64_t> KernelSize::PrepareTruncateReply(pid_t thread_id) {
   RecordInodeLock();
   co_await WaitUntilStable(LockHolder::kTruncatesPages);
   // The kernel drops the pages past the end only if the reply has the real size.
-  const bool is_inflated =
-      !pages_.may_be_cached() && (ShouldInflate() || StaysInflated()) && StoreInflatedSize();
+  const bool may_inflate = !pages_.may_be_cached() && (ShouldInflate() || StaysInflated());
+  // Only this reply can return to the first step without a time in which the inode is not inflated.
+  constexpr std::uint64_t kRestartSize = kInflationSize + kInflationStepCount / 2 * kInflationStep;
+  if (may_inflate && size_ >= kRestartSize && file_size_ < kInflationStep) {
+    inflated_size_ = RecordFinalReply(thread_id, kInflationSize + file_size_);
+    ForgetEarlierSizes();
+    co_return size_;
+  }
+  const bool is_inflated = may_inflate && StoreInflatedSize();
   if (!is_inflated && is_open_) co_await StoreSize(file_size_);
   co_await WaitUntilIdle();
   const std::uint64_t real_size = is_open_ ? std::min(size_, file_size_) : file_size_;
