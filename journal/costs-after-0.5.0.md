@@ -22,3 +22,26 @@ Percentages are of 16 disks that the kernel caps at 100 MiB/s each. Each cell ha
 The bold medians lie outside the range of 0.5.0, though the ranges of `rm -r` overlap. None was profiled. The likely cause for `ls -l` is the [check of the caller's system call](bugs/saved-state-outlives-its-call.md), which reads `/proc`.
 
 Not measured: separate machines, where etcd's latency under load may reach the threshold of the [new limit on users' calls](slow-etcd.md).
+
+## With the later fixes
+
+7fcd0282 against 3b7ed8f1, which has the changes for speed and the [shared poll's fix](bugs/shared-poll-starts-threads.md), by the same method on Linux 6.18 with async I/O. Each cell has the three runs in order.
+Other tenants took 430 to 710 s of CPU time from the last two runs of 0.5.0 and from the second of the new code, so only the first of 0.5.0 and the last of the new code are comparable without doubt.
+
+| Workload | 0.5.0 | 3b7ed8f1 |
+|---|--:|--:|
+| `pwrite` of 4 MiB, % | 87.3, 90.3, 88.4 | 90.0, 89.8, 89.5 |
+| Strided writes of 47,008 bytes, % | 54.4, 53.0, 23.4 | **42.1, 47.4, 49.8** |
+| Their restart, % | 90.0, 90.0, 51.7 | 77.3, 88.0, 89.0 |
+| 128 ranks, writes of 128 KiB, % | 61.4, 7.0, 23.5 | 47.0, 60.4, 60.4 |
+| One rank, writes of 64 MiB, % | 37.0, 34.2, 33.2 | 36.2, 37.8, 40.8 |
+| libaio writes of 1 MiB, % | 85.1, 54.1, 60.3 | 84.9, 84.0, 86.5 |
+| A lone write of 4 KiB, ms | 1.58, 1.65, 1.81 | 1.56, 1.30, 1.25 |
+| Small files created a second | 533, 246, 298 | 686, 674, 703 |
+| Small files read a second | 569, 361, 427 | 1,547, 1,604, 1,697 |
+| `ls -l`, files a second | 449, 383, 394 | 1,209, 1,239, 1,321 |
+| `rm -r`, files a second | 196, 142, 160 | 213, 181, 232 |
+| Uncapped writes of 4 MiB, MiB/s | 3,914, 2,949, 4,008 | 4,155, 1,734, 4,165 |
+| Uncapped reads, MiB/s | 5,651, 4,048, 6,233 | 6,111, 3,068, 6,188 |
+
+Strided writes are about a tenth slower than in 0.5.0, which was not profiled. These workloads do not use write-behind, so they leave out the cost of the [write intents](bugs/killed-mount-loses-checkpoint.md).
