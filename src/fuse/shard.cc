@@ -165,6 +165,10 @@ void Shard::DiscardBufferedWrites() {
 Task<Status> Shard::Shutdown() {
   is_stopping_ = true;
   ReportStopToJobs(*this);
+  // Such a writer may ignore the errors of its remaining writes and of its close (I33).
+  for (const auto& [id, handle] : files_.handles()) {
+    if (handle.has_unflushed_writes) handle.node->write_behind.AbandonIntent();
+  }
   requests_.CancelAll();
   // The writers can then exit without waiting for their data (I6).
   if (IsAborted(mount_.connection().descriptor)) DiscardBufferedWrites();

@@ -21,8 +21,9 @@ struct WriteIntentChange {
 };
 
 struct UpdateWriteIntentsReply {
-  // Of the intents in the request, those that exist afterwards. One is not added to a deleted file
-  // or a full etcd, and a truncate to the size 0 deletes those of its file.
+  // Of the intents in the request, those that exist afterwards. One is not added to a deleted file,
+  // a file with several names or a full etcd, and a truncate to the size 0 deletes those of its
+  // file.
   std::vector<std::uint64_t> existing_ids;
   SF_FIELDS(existing_ids)
 };

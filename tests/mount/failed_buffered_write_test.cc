@@ -170,6 +170,16 @@ TEST_F(KilledMountTest, NoDirectoryAboveTheFileGetsANewNameUntilTheFileIsEmptied
   EXPECT_EQ(TryRename(GetSecondPath("next"), GetSecondPath("current")), 0);
 }
 
+TEST_F(KilledMountTest, AFileWithSeveralNamesIsNotBuffered) {
+  ASSERT_EQ(::mkdir(GetPath("next").c_str(), 0755), 0);
+  const FileDescriptor file = OpenFile(GetPath("first"), O_WRONLY | O_CREAT);
+  ASSERT_EQ(::link(GetPath("first").c_str(), GetPath("next/second").c_str()), 0);
+  WriteAt(file, 0, "new");
+  KillMountAndChildren();
+  EXPECT_EQ(TryRename(GetSecondPath("next"), GetSecondPath("current")), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("current/second")), "new");
+}
+
 TEST_F(KilledMountTest, AWriteAfterATruncateCountsToo) {
   const FileDescriptor partial = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
   const ProcessName parity_server = FindParityServer("partial");
@@ -202,6 +212,24 @@ TEST_F(KilledMountTest, TheFileAndDirectoryOfALivingWriterGetNewNames) {
   });
   EXPECT_EQ(TryRename(GetSecondPath("logs/log"), GetSecondPath("logs/log.1")), 0);
   EXPECT_EQ(TryRename(GetSecondPath("logs"), GetSecondPath("old_logs")), 0);
+}
+
+TEST_F(KilledMountTest, AWriterThatHasLostItsSessionReplacesItsIntent) {
+  ASSERT_EQ(::mkdir(GetPath("logs").c_str(), 0755), 0);
+  OpenFile(GetSecondPath("logs/log"));
+  ASSERT_TRUE(IsOk(cluster().Run({"write-behind", "--enable", GetSecondPath("logs/log")})));
+  const RelayedMount relayed(cluster());
+  const FileDescriptor file = OpenFile(relayed.mount.GetPath("logs/log"), O_WRONLY);
+  WriteAt(file, 0, "line");
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms))
+      EXPECT_EQ(TryWriteAt(file, 0, "line"), 0);
+  });
+  const auto rename_logs = [&] { return TryRename(GetSecondPath("logs"), GetSecondPath("old")); };
+  relayed.relay->SetCondition(check::kBlockedLink);
+  EXPECT_EQ(rename_logs(), EIO);
+  relayed.relay->SetCondition({});
+  EXPECT_TRUE(WaitUntil([&] { return rename_logs() == 0; }));
 }
 
 TEST_F(KilledMountTest, ACloseInProgressNeedsNoMetadataService) {
@@ -257,6 +285,21 @@ TEST_F(StoppedMountTest, ACloseInProgressKeepsItsWrites) {
   EXPECT_GE(writer->Wait(), 0);
   EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), 0);
   EXPECT_EQ(ReadWholeFile(GetSecondPath("state")), "new");
+}
+
+TEST_F(StoppedMountTest, OnlyAFileWhoseWriterHasNotFinishedGetsNoNewName) {
+  WriteWholeFile(GetSecondPath("state"), "old");
+  const FileDescriptor complete = OpenFile(GetPath("complete"), O_WRONLY | O_CREAT);
+  WriteAt(complete, 0, "new");
+  ASSERT_EQ(::fsync(complete.get()), 0);
+  FileDescriptor partial = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
+  WriteAt(partial, 0, "n");
+  first_mount().RequestStop();
+  ASSERT_TRUE(WaitUntil([&] { return TryWriteAt(partial, 1, "e") != 0; }));
+  EXPECT_NE(::close(partial.Release()), 0);
+  EXPECT_EQ(TryRename(GetSecondPath("partial"), GetSecondPath("state")), EIO);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("partial")).starts_with("n"));
+  EXPECT_EQ(TryRename(GetSecondPath("complete"), GetSecondPath("state")), 0);
 }
 
 TEST_F(StoppedMountTest, TheFileIsMarkedAfterAnOutageThatOutlastsTheFlush) {

@@ -43,5 +43,22 @@ TEST_P(WalIndexTest, AnotherHostSeesTheHeaderOnlyAfterTheEntries) {
   EXPECT_EQ(reader.GetText()[0], 'h');
 }
 
+using BufferedWalTest = WriteBehindFixture;
+
+// A store to the index can announce each write as soon as it has returned.
+TEST_F(BufferedWalTest, TheDatabaseAndItsLogAreNotBufferedWhileTheIndexIsOpen) {
+  const FileDescriptor database = OpenFile(GetPath("database"));
+  const FileDescriptor log = OpenFile(GetPath("database-wal"));
+  const FileDescriptor index = OpenFile(GetPath("database-shm"));
+  const FileDescriptor other_database = OpenFile(GetSecondPath("database"), O_RDONLY);
+  const FileDescriptor other_log = OpenFile(GetSecondPath("database-wal"), O_RDONLY);
+  for (const std::string text : {"1", "2", "3"}) {
+    WriteAt(log, 0, text);
+    EXPECT_EQ(ReadAt(other_log, 0, 1), text);
+    WriteAt(database, 0, text);
+    EXPECT_EQ(ReadAt(other_database, 0, 1), text);
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow::test

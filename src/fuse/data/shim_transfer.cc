@@ -102,7 +102,8 @@ Task<Status> WriteFromBuffer(Shard& shard, Request& request, EngineFilePtr file,
 }
 
 bool ShouldBuffer(Shard& shard, const Handle& handle, const Transfer& transfer) {
-  if (!handle.may_buffer() || (transfer.message.flags & kTransferIsSynchronous) != 0) return false;
+  if (!handle.MayBufferNow() || (transfer.message.flags & kTransferIsSynchronous) != 0)
+    return false;
   return transfer.message.size <= kMaxSmallWriteSize ||
          (shard.mount().shared_buffers().lease_count() <= kMaxBufferedCallCount &&
           handle.node->lock_holders.FindEarliestSession(shard.link().session()) == 0);
@@ -129,6 +130,7 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
     if (node.lock_holders.FindEarliestSession(shard.link().session()) != 0) {
       co_return ReplyTransfer(shard, request, transfer, std::nullopt);
     }
+    handle.has_unflushed_writes = true;
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
     SF_CO_ASSIGN_OR_RETURN(
         const bool is_buffered,

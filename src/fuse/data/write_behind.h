@@ -63,6 +63,8 @@ class WriteBehindBuffer {
   // Removes the write intent, unless unfinished writes need it. That takes a commit in etcd.
   Task<> RemoveIntent();
   Task<> DrainAndRemoveIntent();
+  // Leaves the file without a new name, as the death of the mount would.
+  void AbandonIntent() { intent_.Abandon(); }
   // Cancels each unfinished batch that has a write of a selected writer. It counts as failed.
   void Discard(const WriterFilter& is_selected);
   // The other processes whose writes that would cancel too.

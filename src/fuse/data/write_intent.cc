@@ -8,11 +8,14 @@ constexpr Duration kRetryDelay = 1s;
 }  // namespace
 
 Task<bool> WriteIntent::Acquire(Revision truncate_revision) {
-  if (truncate_revision_ != truncate_revision && !is_adding_ && loop_.Now() >= retry_time_) {
+  const std::uint64_t generation = table_.generation();
+  const bool is_current = truncate_revision_ == truncate_revision && generation_ == generation;
+  if (!is_current && !is_adding_ && loop_.Now() >= retry_time_) {
     std::uint64_t id = 0;
     loop_.FillSecureRandom(std::as_writable_bytes(std::span(&id, 1)));
     ids_.push_back(id);
     truncate_revision_ = truncate_revision;
+    generation_ = generation;
     is_adding_ = true;
     was_cleared_ = false;
     Submit(id, WriteIntentAction::kAdd);

@@ -11,7 +11,7 @@ class WriteIntent {
       : loop_(loop), table_(table), file_(file), result_arrived_(loop) {}
 
   // Returns whether an intent is stored, so that a write may be buffered. A truncate may have
-  // deleted it, so a new `truncate_revision` replaces it.
+  // deleted it, so a new `truncate_revision` replaces it. So does a new generation of the table.
   Task<bool> Acquire(Revision truncate_revision);
   // Makes the next Acquire replace the intent.
   void Invalidate() { truncate_revision_.reset(); }
@@ -39,6 +39,7 @@ class WriteIntent {
   bool is_adding_ = false;
   bool was_cleared_ = false;
   std::optional<Revision> truncate_revision_;  // Of the last id, unless its addition has failed.
+  std::uint64_t generation_ = 0;               // Of the table, when the last id was submitted.
   TimePoint retry_time_ = TimePoint::min();
   std::uint64_t change_count_ = 0;
   std::uint64_t result_count_ = 0;

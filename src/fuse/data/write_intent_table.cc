@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMaxWaitTime = 3s;
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMonitorInterval = 1s;
 constexpr Duration kIdleCheckInterval = 10s;
 constexpr Duration kCloseTimeout = 2s;
 
@@ -29,6 +30,7 @@ Task<> WriteIntentTable::Stop(TimePoint deadline) {
   EventLoop& loop = meta_->loop();
   while (!live_ids_.empty() && loop.Now() < deadline) co_await SleepFor(loop, 1ms);
   sender_.CancelAll();
+  monitor_.CancelAll();
   closer_.CancelAll();
   is_stopped_ = true;
   // After a failure the session expires.
@@ -44,6 +46,7 @@ void WriteIntentTable::Submit(WriteIntentChange change, EventLoop& loop, ResultH
     has_intents_ = !live_ids_.empty();
     queue_.push_back(std::move(entry));
     if (sender_.size() == 0) sender_.Spawn(SendQueuedChanges());
+    if (monitor_.size() == 0) monitor_.Spawn(MonitorIntents());
     if (closer_.size() == 0) closer_.Spawn(CloseSessionWhenIdle());
   });
 }
@@ -81,25 +84,51 @@ Task<> WriteIntentTable::SendQueuedChanges() {
 
 Task<Result<UpdateWriteIntentsReply>> WriteIntentTable::TrySend(
     UpdateWriteIntentsRequest& request) {
-  const TimePoint now = meta_->loop().Now();
-  const TimePoint deadline = now + kRequestTimeout;
-  if (now >= next_format_query_time_) {
-    const GetActiveFormatRequest query;
-    SF_CO_ASSIGN_OR_RETURN(const ActiveFormat format, co_await meta_->Call(query, deadline));
-    is_format_active_ = format.version >= UpdateWriteIntentsRequest::kFormatVersion;
-    next_format_query_time_ = now + FormatGate::kRefreshInterval;
-  }
+  const TimePoint deadline = meta_->loop().Now() + kRequestTimeout;
+  SF_CO_RETURN_IF_ERROR(co_await RefreshActiveFormat(deadline));
   if (!is_format_active_) {
+    has_unstored_intents_ = true;
     UpdateWriteIntentsReply reply;
     for (const WriteIntentChange& change : request.changes) reply.existing_ids.push_back(change.id);
     co_return reply;
   }
   if (std::ranges::any_of(request.changes, IsAddition)) {
     SF_CO_ASSIGN_OR_RETURN(request.session, co_await session_->Open(deadline));
+    CheckSessionLoss();
+    intent_session_ = request.session;
   }
   Result<UpdateWriteIntentsReply> reply = co_await meta_->Call(request, deadline);
   if (reply.status().code() == kSessionLostError) session_->MarkLost(request.session);
   co_return reply;
+}
+
+Task<Status> WriteIntentTable::RefreshActiveFormat(TimePoint deadline) {
+  const TimePoint now = meta_->loop().Now();
+  if (now < next_format_query_time_) co_return Status();
+  const GetActiveFormatRequest query;
+  SF_CO_ASSIGN_OR_RETURN(const ActiveFormat format, co_await meta_->Call(query, deadline));
+  is_format_active_ = format.version >= UpdateWriteIntentsRequest::kFormatVersion;
+  next_format_query_time_ = now + FormatGate::kRefreshInterval;
+  if (is_format_active_ && std::exchange(has_unstored_intents_, false)) ++generation_;
+  co_return Status();
+}
+
+void WriteIntentTable::CheckSessionLoss() {
+  if (intent_session_ == 0 || session_->GetExpiry(intent_session_) != TimePoint::min()) return;
+  intent_session_ = 0;
+  ++generation_;
+}
+
+// A file that is written without a pause keeps its intent, and sends no request.
+Task<> WriteIntentTable::MonitorIntents() {
+  EventLoop& loop = meta_->loop();
+  while (!live_ids_.empty()) {
+    co_await SleepFor(loop, kMonitorInterval);
+    CheckSessionLoss();
+    // The next round repeats a failed query.
+    if (has_unstored_intents_)
+      std::ignore = co_await RefreshActiveFormat(loop.Now() + kRequestTimeout);
+  }
 }
 
 Task<> WriteIntentTable::CloseSessionWhenIdle() {
@@ -108,6 +137,7 @@ Task<> WriteIntentTable::CloseSessionWhenIdle() {
     const std::uint64_t sequence = last_sequence_;
     co_await SleepFor(loop, kIdleCheckInterval);
     if (sequence != last_sequence_ || !live_ids_.empty() || !queue_.empty()) continue;
+    intent_session_ = 0;
     // After a failure the session expires.
     std::ignore = co_await session_->Close(loop.Now() + kCloseTimeout);
     if (sequence == last_sequence_) co_return;

@@ -29,6 +29,9 @@ class WriteIntentTable {
   // Until when a call waits for a result. It is in the past during an outage of the service.
   TimePoint GetWaitDeadline(TimePoint now) const;
   bool HasIntents() const { return has_intents_; }
+  // It grows when the earlier intents need replacements, because their session has ended or they
+  // precede their format version.
+  std::uint64_t generation() const { return generation_; }
 
  private:
   struct Entry {
@@ -39,6 +42,9 @@ class WriteIntentTable {
 
   Task<> SendQueuedChanges();
   Task<Result<UpdateWriteIntentsReply>> TrySend(UpdateWriteIntentsRequest& request);
+  Task<Status> RefreshActiveFormat(TimePoint deadline);
+  void CheckSessionLoss();
+  Task<> MonitorIntents();
   Task<> CloseSessionWhenIdle();
 
   MetaClient* meta_ = nullptr;
@@ -47,6 +53,10 @@ class WriteIntentTable {
   std::set<std::uint64_t> live_ids_;
   std::atomic<bool> has_intents_ = false;  // Whether `live_ids_` has any.
   std::uint64_t last_sequence_ = 0;
+  std::atomic<std::uint64_t> generation_ = 0;
+  // These describe the additions of the current generation.
+  SessionId intent_session_ = 0;
+  bool has_unstored_intents_ = false;
   bool is_stopped_ = false;
   bool is_format_active_ = false;
   TimePoint next_format_query_time_ = TimePoint::min();
@@ -54,6 +64,7 @@ class WriteIntentTable {
   // The session answers no probe while etcd may show an abandoned intent as live.
   std::atomic<std::size_t> pending_abandon_count_ = 0;
   TaskScope sender_;
+  TaskScope monitor_;
   TaskScope closer_;
 };
 

@@ -6,6 +6,7 @@
 #include "client/call.h"
 #include "client/write/mode_change.h"
 #include "fuse/callers/caller.h"
+#include "fuse/data/wal_databases.h"
 #include "fuse/mount.h"
 #include "protocol/write_time.h"
 
@@ -249,6 +250,8 @@ Task<Status> Handle::SecureStores() {
   known_store_failure = node->store_failure;
   co_return *known_store_failure;
 }
+
+bool Handle::MayBufferNow() const { return may_buffer() && !HasOpenWalIndex(node->name); }
 
 BufferedWriter Handle::IdentifyWriter(pid_t thread_id) {
   if (std::exchange(last_writer_thread_id, thread_id) != thread_id) {

@@ -158,7 +158,7 @@ class FileNode {
   const FileId id;
   const Layout layout;
   const EngineFilePtr file;
-  std::string name;                   // For messages.
+  std::string name;                   // As of the last lookup.
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
   TimePoint lookup_time = TimePoint::min();  // No copy had replaced the file by then.
@@ -221,6 +221,8 @@ struct Handle {
   bool can_read() const { return (flags & O_ACCMODE) != O_WRONLY; }
   bool can_write() const { return (flags & O_ACCMODE) != O_RDONLY; }
   bool may_buffer() const { return can_write() && job.uses_write_behind; }
+  // Whether that holds for the next write.
+  bool MayBufferNow() const;
   // Returns the failure of any buffered write to the file since this handle was opened.
   Status GetBufferedWriteStatus() const {
     const bool has_failed = can_write() && node->write_behind.failure_count() != failure_count;
@@ -246,6 +248,9 @@ struct Handle {
   bool has_partial_append = false;
   pid_t last_writer_thread_id = 0;
   pid_t last_writer_process_id = 0;
+  // Whether it has tried to buffer a write since the start of its last close or fsync.
+  bool has_unflushed_writes = false;
+  std::shared_ptr<const void> wal_index_registration;
   bool skips_flush = false;   // The kernel sends no request when it is closed.
   int kernel_file_count = 1;  // With the backing file, which a mapping keeps open, it is 2.
   std::shared_ptr<const Status> known_write_back_failure =

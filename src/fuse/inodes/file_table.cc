@@ -1,6 +1,7 @@
 #include "fuse/inodes/file_table.h"
 
 #include "client/call.h"
+#include "fuse/data/wal_databases.h"
 
 namespace stripeflow::mount {
 
@@ -58,6 +59,7 @@ Handle& FileTable::OpenHandle(std::uint64_t id, std::shared_ptr<FileNode> node, 
   }
   const std::uint64_t failure_count = node->write_behind.failure_count();
   Handle& handle = handles_[id] = {id, std::move(node), flags, std::move(job), failure_count};
+  handle.wal_index_registration = RegisterWalIndex(handle.node->name);
   if (handle.can_read() && handle.can_write()) ++handle.node->read_write_count;
   if (handle.can_write()) RevokeWindows(handle.node->id);
   handle.node->kernel_size.AddHandle(flags);

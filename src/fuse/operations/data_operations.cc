@@ -23,7 +23,7 @@ namespace {
 bool MayBuffer(const Handle& handle, const Request& request, const WriteCall& call) {
   // The request of a copy lacks the descriptor's flags. io_uring closes a registered file without
   // a flush request, and only its workers write without O_DIRECT.
-  return handle.job.uses_write_behind && !call.is_copy && !call.may_be_append &&
+  return handle.MayBufferNow() && !call.is_copy && !call.may_be_append &&
          (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0 &&
          !MayBeRingWorker(request.caller().pid);
 }
@@ -69,6 +69,7 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
   co_await node.WriteBackStores({call.offset, call.data.size()});
   if (MayBuffer(handle, request, call)) {
+    handle.has_unflushed_writes = true;
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
     SF_CO_ASSIGN_OR_RETURN(
         const bool is_buffered,

@@ -316,6 +316,7 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
   Handle& handle = shard.files().GetHandle(accessor.handle_id);
   const std::shared_ptr<FileNode> node = handle.node;
+  handle.has_unflushed_writes = false;
   std::optional<Promise<Status>> unlock;
   const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
   if (node->lock_holders.MarkClosed(owner)) {
@@ -340,6 +341,7 @@ Task<Status> Synchronize(Shard& shard, Request& /*request*/, std::uint64_t handl
   Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
   const std::uint64_t failure_count = node.write_behind.failure_count();
+  handle.has_unflushed_writes = false;
   SF_CO_RETURN_IF_ERROR(co_await handle.SecureStores());
   co_await node.WaitUntilVisible();
   co_await node.write_behind.RemoveIntent();

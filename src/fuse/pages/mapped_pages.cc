@@ -6,6 +6,7 @@
 #include "base/task_group.h"
 #include "client/extent_list.h"
 #include "client/write/failed_write.h"
+#include "fuse/data/wal_databases.h"
 #include "fuse/pages/page_extents.h"
 #include "fuse/pages/page_writer.h"
 #include "protocol/size_watch_messages.h"
@@ -27,7 +28,7 @@ constexpr std::uint64_t kWalIndexBodyOffset = 136;
 // that the two copies of the header announce (journal/bugs/sqlite-reads-half-written-index.md).
 std::size_t GetOrderedHeaderSize(const FileNode& node) {
   constexpr std::size_t kWalIndexHeaderSize = 96;
-  return node.name.ends_with("-shm") ? kWalIndexHeaderSize : 0;
+  return IsWalIndexName(node.name) ? kWalIndexHeaderSize : 0;
 }
 
 }  // namespace

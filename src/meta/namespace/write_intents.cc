@@ -290,6 +290,7 @@ Task<Result<UpdateWriteIntentsReply>> UpdateWriteIntents(SpaceLimiter& space, Op
       SF_CO_ASSIGN_OR_RETURN(auto file,
                              co_await operation.Read<FileInfo>(kFiles.GetKey(change.file)));
       if (!file.exists() || file.value.type != FileType::kRegular) continue;
+      if (file.value.other_link_count != 0) continue;  // The index has only one of its directories.
       reply.existing_ids.push_back(id);
       additions.push_back({change.file, id, file.value.parent});
       directories.insert(file.value.parent);
