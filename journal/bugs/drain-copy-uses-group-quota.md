@@ -7,7 +7,8 @@
 **Cause.** The copy was created in the file's directory, and inherited the group if that had the set-group-ID bit.
 
 **Fix.** It is created in the root directory, like that of a rebalance. So is the copy of `stripeflow cp FILE FILE`.
+If the root directory itself has that bit, the copy gets the command's group before its first write.
 
-**Limit.** If the root directory itself has that bit, the copy counts for its group.
+**Cost.** One more lookup for each file of a drain.
 
 **Test.** `MigrationCleanupTest.TheCopyOfADrainDoesNotCountForTheGroupOfItsDirectory`.

@@ -117,9 +117,13 @@ class ReplacementFile {
                                              .stripe_count = options_.stripe_count});
       if (!file.ok()) return file.status().WithContext("cannot create " + copy_.target.ToString());
       file_ = std::move(*file);
-      if (!options_.accepts_target) return {};
+      if (!options_.accepts_target && !options_.take_copy) return {};
       SF_ASSIGN_OR_RETURN(const FileAttributes attributes, file_system().LookUp(path_));
-      if (options_.accepts_target(attributes)) return {};
+      if (!options_.accepts_target || options_.accepts_target(attributes)) {
+        // It would count for the quota of its directory's group, beside the file that it replaces.
+        const bool has_inherited_group = options_.take_copy && attributes.gid != ::getegid();
+        return has_inherited_group ? file_->SetAttributes({.gid = ::getegid()}) : Status();
+      }
       SF_RETURN_IF_ERROR(file_system().Unlink(path_));
       file_.reset();
     }

@@ -33,10 +33,11 @@ TEST(MigrationCleanupTest, TheCopyOfADrainDoesNotCountForTheGroupOfItsDirectory)
   const Client client = cluster.Connect();
   const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
   const CreateRequest creation{.path = {.path = "/project"}, .type = FileType::kDirectory};
-  const SetAttributesRequest change{
-      .file = GetValue(monitor->CallMeta(creation, 1min)).file.id, .mode = 02777, .gid = kGroupId};
-  ASSERT_TRUE(IsOk(monitor->loop().RunTask(
-      monitor->meta().SetAttributes(change, monitor->loop().Now() + 1min))));
+  for (const FileId id : {GetValue(monitor->CallMeta(creation, 1min)).file.id, kRootDirectoryId}) {
+    const SetAttributesRequest change{.file = id, .mode = 02777, .gid = kGroupId};
+    ASSERT_TRUE(IsOk(monitor->loop().RunTask(
+        monitor->meta().SetAttributes(change, monitor->loop().Now() + 1min))));
+  }
   const File file = GetValue(client.Open("/project/file", {.can_write = true, .creates = true}));
   ASSERT_TRUE(IsOk(file.Write(0, GenerateBytes(kMiB, 1))));
 

@@ -84,6 +84,18 @@ TEST_F(RebalanceTest, APausedMountBlocksItAndAKilledOneDoesNot) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "contents");
 }
 
+// A known issue: the kernel does not tell the mount of such a descriptor.
+TEST_F(RebalanceTest, APathDescriptorStaysValidAfterAMove) {
+  WriteWholeFile(GetPath("file"), "contents");
+  const FileDescriptor descriptor = OpenFile(GetSecondPath("file"), O_PATH);
+  AddServer();
+  // The kernel releases the writer's descriptor asynchronously.
+  ASSERT_TRUE(WaitUntil([&] { return Rebalance().ok(); }, 5min));
+  struct stat attributes {};
+  ExpectKnownFailure(GetErrno(::fstat(descriptor.get(), &attributes)), /*failure=*/ESTALE,
+                     /*success=*/0);
+}
+
 // The parameter is whether --cancel ends the rebalance, instead of a signal.
 class StalledRebalanceTest : public ::testing::TestWithParam<bool> {};
 
