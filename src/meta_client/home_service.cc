@@ -1,6 +1,6 @@
 #include "meta_client/home_service.h"
 
-#include "protocol/meta_messages.h"
+#include "protocol/format_messages.h"
 
 namespace stripeflow {
 namespace {
@@ -11,7 +11,7 @@ constexpr std::size_t kMinSlowCallCount = 64;
 // together.
 constexpr std::uint64_t kSearchPeriod = 2;
 constexpr int kMinSpeedupFactor = 2;
-constexpr Duration kLookupTimeout = 20s;
+constexpr Duration kProbeTimeout = 20s;
 constexpr Duration kMaxMoveInterval = 1min;
 constexpr int kMoveIntervalFactor = 4;
 
@@ -53,10 +53,10 @@ Task<> HomeService::MoveIfFaster(std::size_t index) {
 
 Task<Duration> HomeService::MeasureLatency(std::size_t index) {
   const TimePoint start_time = loop_.Now();
-  const LookupRequest request{.path = {.path = "/"}};
-  const Result<FileInfo> reply =
-      co_await channels_[index]->Call(request, start_time + kLookupTimeout);
-  co_return reply.ok() ? loop_.Now() - start_time : kLookupTimeout;
+  const ActivateFormatRequest request{.version = 0};  // Below every active version.
+  const Result<EmptyReply> reply =
+      co_await channels_[index]->Call(request, start_time + kProbeTimeout);
+  co_return reply.ok() ? loop_.Now() - start_time : kProbeTimeout;
 }
 
 }  // namespace stripeflow

@@ -24,7 +24,7 @@ class HomeService {
   static constexpr Duration kMinCheckInterval = 1s;
 
   Task<> MoveIfFaster(std::size_t index);
-  // Of a lookup, which waits in the queue of users' calls.
+  // Of a change without an effect, which waits in the queue of users' calls and for the witnesses.
   Task<Duration> MeasureLatency(std::size_t index);
 
   EventLoop& loop_;
@@ -32,7 +32,7 @@ class HomeService {
   const std::vector<std::unique_ptr<Channel>>& channels_;
   const std::size_t home_index_;
   std::size_t slow_call_count_ = 0;  // Since the last check.
-  // A service that answers lookups may still delay changes, so this grows with each move.
+  // A service that answers the probe may still delay calls, so this grows with each move.
   Duration move_interval_ = kMinCheckInterval;
   TimePoint move_time_ = TimePoint::min();
   TimePoint next_check_time_ = TimePoint::min();

@@ -98,6 +98,21 @@ TEST_F(WitnessQuorumTest, AChangeWaitsForAMajorityOfSlowDisks) {
   EXPECT_EQ(CountWitnessesOfCreate(), 2);
 }
 
+TEST_F(WitnessQuorumTest, AClientDoesNotReturnToAServiceThatReachesNoWitness) {
+  StartWitnesses({10ms, 10ms, 10ms});  // They call only service 0.
+  client_->meta.SelectService(1);
+  const auto create_directory = [this](int index) {
+    EXPECT_TRUE(Create(fmt::format("/{}", index), FileType::kDirectory).ok());
+  };
+  create_directory(0);
+  for (int index = 1; index < 300; ++index) {
+    const TimePoint start_time = simulator_.Now();
+    create_directory(index);
+    ASSERT_LT((simulator_.Now() - start_time) / 1ms, 500) << "index=" << index;
+    simulator_.RunFor(200ms);
+  }
+}
+
 TEST_F(WitnessQuorumTest, AChangeIsNotAcknowledgedByAMinority) {
   StartWitnesses({60min, 10ms, 60min});
   EXPECT_EQ(CreateDirectory(), ETIMEDOUT);
