@@ -34,6 +34,7 @@
 #include "meta/operation_limiter.h"
 #include "meta/placement/pool_updater.h"
 #include "meta/placement/weights.h"
+#include "meta/quota/file_range_sweeper.h"
 #include "meta/quota/load_table.h"
 #include "meta/quota/quota_manager.h"
 #include "meta/restore/etcd_progress_sampler.h"
@@ -375,6 +376,8 @@ class RunningService final : public MetaService {
         RepeatIfConfirmed(kWeightUpdateInterval, [this] { return UpdatePlacementWeights(); }));
     tasks_.Spawn(RepeatIfConfirmed(kWriteIntentSweepInterval,
                                    [this] { return DeleteObsoleteWriteIntents(store_); }));
+    tasks_.Spawn(RepeatIfConfirmed(FileRangeSweeper::kInterval,
+                                   [this] { return file_ranges_.DeleteUnusedKeys(); }));
     tasks_.Spawn(RepeatIfConfirmed(RequestExpiry::kStepInterval,
                                    [this] { return request_expiry_.ExpireNextSlice(); }));
   }
@@ -672,6 +675,7 @@ class RunningService final : public MetaService {
   LockManager locks_;
   SessionManager sessions_;
   RequestExpiry request_expiry_;
+  FileRangeSweeper file_ranges_{runner_};
   QuotaManager quotas_;
   LoadTable loads_;
   std::map<std::string_view, CallCounter> call_counters_;

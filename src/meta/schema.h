@@ -70,6 +70,9 @@ inline constexpr Table kFiles{"/stripeflow/file/"};  // File id: FileInfo.
 // The first id of a range of kFileRangeSize: Marker, which each change of a record in it rewrites.
 inline constexpr Table kFileRanges{"/stripeflow/file_range/"};
 inline constexpr FileId kFileRangeSize = 4096;
+// A Marker, which the deletion of the key of an empty range rewrites. A range without a key has
+// either no file, or the same ones for as long as this revision is the same.
+inline constexpr const char* kFileRangeSweepKey = "/stripeflow/file_range_sweep";
 inline constexpr Table kEntries{"/stripeflow/entry/"};  // Directory id, name: EntryRecord.
 inline constexpr Table kLinks{"/stripeflow/link/"};     // File id, directory id, name: LinkRecord.
 inline constexpr Table kQuotas{"/stripeflow/quota/"};   // Uid: QuotaAmount, the limits.

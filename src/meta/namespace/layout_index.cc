@@ -44,6 +44,7 @@ Task<Result<FilePage>> LayoutIndex::ListFiles(ListFilesRequest request) {
   if (first_id >= request.end_id) co_return FilePage{.id_limit = markers.id_limit};
   const auto is_unchanged = [&](const Markers& cached) {
     return cached.restore_revision == markers.restore_revision &&
+           (cached.sweep_revision == markers.sweep_revision || !page->has_unmarked_file) &&
            std::equal(cached.ranges.lower_bound(GetRangeStart(first_id)),
                       cached.ranges.lower_bound(end_id), markers.ranges.begin(),
                       markers.ranges.end());
@@ -70,15 +71,16 @@ LayoutIndex::PagePtr LayoutIndex::FindPage(FileId id) const {
 
 Task<Result<LayoutIndex::Markers>> LayoutIndex::ReadMarkers(FileId first_id, FileId end_id) {
   Transaction read;
-  read.reads = {{kRestoreKey}, {kNextFileIdKey}};
+  read.reads = {{kRestoreKey}, {kNextFileIdKey}, {kFileRangeSweepKey}};
   if (first_id < end_id)
     read.reads.push_back({kFileRanges.GetKey(GetRangeStart(first_id)), kFileRanges.GetKey(end_id)});
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   SF_CO_ASSIGN_OR_RETURN(const auto next_id, DecodeStored<FileId>(result.ranges[1]));
   Markers markers{.read_revision = result.revision, .id_limit = next_id.value};
   for (const KeyValue& entry : result.ranges[0].entries) markers.restore_revision = entry.revision;
+  for (const KeyValue& entry : result.ranges[2].entries) markers.sweep_revision = entry.revision;
   if (first_id >= end_id) co_return markers;
-  for (const KeyValue& entry : result.ranges[2].entries)
+  for (const KeyValue& entry : result.ranges[3].entries)
     markers.ranges[kFileRanges.ParseId(entry.key)] = entry.revision;
   co_return markers;
 }
@@ -102,6 +104,10 @@ Task<Result<LayoutIndex::PagePtr>> LayoutIndex::LoadPage(FileId first_id, Revisi
     if (revision > start_revision) revision = kOutdatedRevision;
   };
   invalidate_if_later(page->markers.restore_revision);
+  invalidate_if_later(page->markers.sweep_revision);
+  page->has_unmarked_file = std::ranges::any_of(page->files, [&](const ListedFile& file) {
+    return !page->markers.ranges.contains(GetRangeStart(file.id));
+  });
   for (auto& entry : page->markers.ranges) invalidate_if_later(entry.second);
   InsertPage(first_id, page);
   co_return page;

@@ -29,6 +29,7 @@ class LayoutIndex {
   struct Markers {
     Revision read_revision = 0;
     Revision restore_revision = 0;
+    Revision sweep_revision = 0;
     FileId id_limit = 0;
     RevisionMap ranges;
   };
@@ -36,6 +37,7 @@ class LayoutIndex {
     FileId end_id = 0;
     std::vector<ListedFile> files;  // By id.
     Markers markers;
+    bool has_unmarked_file = false;  // In a range without a key in kFileRanges.
     std::size_t size = 0;
     std::uint64_t load_number = 0;  // The value of `call_count_` at the start of its load.
     std::uint64_t use_number = 0;

@@ -6,12 +6,12 @@ namespace {
 constexpr std::uint32_t kPageEntryCount = 2048;
 constexpr Revision kOutdatedRevision = -1;
 
-Revision FindRevision(const std::map<FileId, Revision>& revisions, FileId first_id) {
-  const auto found = revisions.find(first_id);
-  return found != revisions.end() ? found->second : 0;
-}
-
 }  // namespace
+
+Revision FileRecordCache::RevisionMap::GetRevision(FileId first_id) const {
+  const auto found = by_first_id.find(first_id);
+  return found != by_first_id.end() ? found->second : sweep_revision;
+}
 
 bool FileRecordCache::Record::BelongsTo(const std::set<Subject>& subjects) const {
   return subjects.contains(std::nullopt) ||
@@ -26,9 +26,10 @@ Task<Status> FileRecordCache::Update(const std::set<Subject>& subjects) {
     SF_CO_RETURN_IF_ERROR(co_await LoadRecords(kFiles.GetRange(0, kPageEntryCount), revisions));
     has_read_all_records_ = true;
   }
-  for (const auto& entry : revisions) ranges_.try_emplace(entry.first, Range{kOutdatedRevision});
+  for (const auto& entry : revisions.by_first_id)
+    ranges_.try_emplace(entry.first, Range{kOutdatedRevision});
   for (auto& [first_id, range] : ranges_) {
-    const Revision revision = FindRevision(revisions, first_id);
+    const Revision revision = revisions.GetRevision(first_id);
     if (range.revision == revision) continue;
     range = {kOutdatedRevision};
     const KeyRange keys{kFiles.GetKey(first_id), kFiles.GetKey(first_id + kFileRangeSize),
@@ -36,6 +37,9 @@ Task<Status> FileRecordCache::Update(const std::set<Subject>& subjects) {
     SF_CO_RETURN_IF_ERROR(co_await LoadRecords(keys, revisions));
     range.revision = revision;
   }
+  std::erase_if(ranges_, [&](const auto& entry) {
+    return entry.second.owners.empty() && !revisions.by_first_id.contains(entry.first);
+  });
   std::erase_if(layouts_, [](const auto& entry) { return entry.second.expired(); });
   co_return Status();
 }
@@ -53,10 +57,13 @@ Task<Result<FileRecordCache::RevisionMap>> FileRecordCache::ReadRevisions() {
     SF_CO_ASSIGN_OR_RETURN(const TransactionResult read, co_await pager_.ReadPage(store_, keys));
     const RangeResult& page = read.ranges[0];
     for (const KeyValue& entry : page.entries)
-      revisions[kFileRanges.ParseId(entry.key)] = entry.revision;
-    if (!page.has_more) co_return revisions;
+      revisions.by_first_id[kFileRanges.ParseId(entry.key)] = entry.revision;
+    if (!page.has_more) break;
     keys.key = GetNextKey(page.entries.back().key);
   }
+  SF_CO_ASSIGN_OR_RETURN(const auto sweep, co_await ReadValue<Marker>(store_, kFileRangeSweepKey));
+  revisions.sweep_revision = sweep.revision;
+  co_return revisions;
 }
 
 Task<Status> FileRecordCache::LoadRecords(KeyRange keys, const RevisionMap& revisions) {
@@ -80,7 +87,7 @@ Task<Status> FileRecordCache::LoadRecords(KeyRange keys, const RevisionMap& revi
     has_more = read.ranges[0].has_more;
   }
   for (auto& [first_id, range] : loaded) {
-    range.revision = FindRevision(revisions, first_id);
+    range.revision = revisions.GetRevision(first_id);
     ranges_[first_id] = std::move(range);
   }
   co_return Status();

@@ -28,7 +28,7 @@ class FileRecordCache {
     bool BelongsTo(const std::set<Subject>& subjects) const;
   };
   struct Range {
-    Revision revision = 0;        // Of its key before the records were read, or 0 without one.
+    Revision revision = 0;        // From a RevisionMap, before the records were read.
     std::set<QuotaOwner> owners;  // Of all its files.
     std::vector<Record> records;  // By id, of the subjects so far.
   };
@@ -40,7 +40,12 @@ class FileRecordCache {
   const std::map<FileId, Range>& ranges() const { return ranges_; }  // By their first ids.
 
  private:
-  using RevisionMap = std::map<FileId, Revision>;  // By the first id of a range.
+  struct RevisionMap {
+    Revision GetRevision(FileId first_id) const;
+
+    std::map<FileId, Revision> by_first_id;
+    Revision sweep_revision = 0;  // Of kFileRangeSweepKey. It stands for the missing keys.
+  };
 
   void AddSubject(Subject subject);
   Task<Result<RevisionMap>> ReadRevisions();
