@@ -40,6 +40,7 @@ The chosen limit is the last one, raised up to 256 so that each waiting call sta
 | Probes | One in progress for each client and service; a service merges any number of them into one read |
 | Retries of a call | One round of the services in 320 ms, or in 2.6 s after `EBUSY` |
 | Heartbeats, renewals of sessions, changes of guarantors | One in progress, for a whole lease. A service does not repeat a heartbeat after a conflict |
+| [Extensions of a lease](#extensions) | One a second while heartbeats are late, with no retry or copy |
 | Waiting calls of users | 65,536; dropped when their connection has closed, and mutations after 2 minutes |
 | Loads of the event log's tail | One in progress for each service |
 | Copies of a transaction | After three times the recent highest latency, up to 6 s |
@@ -59,3 +60,22 @@ One run each, side by side on a busy host. "After" also has [the other changes](
 | 20,000 truncates at 100 IOPS: longest stall of an open file | 0.5 s | 0.3 s |
 | The same at 40 IOPS, where neither build ends them in 150 s | 6.5 s | 1.3 s |
 | 2,000 ranks create files at 35 IOPS: longest stall; creates | 2.6 s; 11,754 | 1.9 s; 10,709 |
+
+## Extensions
+
+With one heartbeat of two transactions in progress, a lease must outlast four transactions, and more with a new view or new events. So leases lapsed from about 1.5 s for each.
+
+| Option | Outcome |
+|---|---|
+| A lease that grows with the latency | Not built. A restore, the guarantors and the bound on deleted files all rely on one known duration. |
+| Let the guarantors extend the whole lease | Not built. A server could then never be replaced after the loss of a guarantor. |
+| Overlapping heartbeats | Each compares the revision of the key that the one before rewrites. Without that comparison, a late one lowers the published position (`CACHED_VALUE` in `specs/lease_extension.pml`). |
+| **Overlapping extensions that keep the key's value** | Chosen. |
+
+Once its last successful renewal is 2 s old, a server also sends a heartbeat without progress each second, which is the healthy rate. The service turns it into one transaction, with etcd's `ignore_value`.
+That compares the server's record with the cached view, and has the checks of the witness as comparisons. A heartbeat compares the key's value instead of its revision, so the two never conflict. No format changes.
+
+The loads of the view and of the event log's tail also lost their barrier, since they already know a committed revision that the result must reach.
+
+In the simulator, the leases then last at 3.5 to 7 s for each transaction, and an open file works beside truncates at 1.5 to 3 s. **Not solved:** at 3.5 to 7 s, each new event or barrier is applied later than a lease, and calls wait for it.
+That needs the events in the reply of the renewal's own transaction, and so a range read in etcd's log. After an election, extensions also take two transactions until the service is confirmed.

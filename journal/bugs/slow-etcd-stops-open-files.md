@@ -16,7 +16,9 @@ A service runs fewer operations of users while etcd is slow. [The design's entry
 
 **Cost.** At 35 IOPS, about 75 creates a second instead of 350 between compactions. With replies that are 0.7 s late, 4,000 creates took 80 s instead of 22, [until the limit followed the disk](../slow-etcd.md#a-late-etcd-with-a-fast-disk). A paused service costs up to three probe latencies more while etcd is slow.
 
-**Limit.** A lease still lapses if two heartbeats in a row take 10 s, which is 2.5 s for each transaction, and events are late from about 1.5 s on. At 35 IOPS, that still happens for some seconds during a compaction.
-`SlowEtcdScenarioTest.OpenFileWorksWhileTransactionsTakeAThirdOfALease` expects that failure.
+**Second fix.** Leases still lapsed from about 1.5 s for each transaction. A server now [extends its lease](../slow-etcd.md#extensions) each second while its heartbeat is late, which costs etcd no more than its healthy heartbeats.
+
+**Limit.** Above about 3 s for each transaction, a server learns of new events or a new view later than a lease, and calls wait.
+`SlowEtcdScenarioTest.OpenFileWorksBesideTruncatesWhileTransactionsTakeHalfALease` expects that failure.
 
 **Tests.** `SlowEtcdScenarioTest`, `LateCallTest`, `EventBurstTest.FullPagesOfTheTailNeedNoRead`.

@@ -35,7 +35,10 @@ etcd::TransactionRequest EncodeTransaction(const Transaction& transaction) {
     const bool is_existence_check = comparison.revision == Comparison::kAnyExisting;
     output.set_key(comparison.key);
     output.set_target(etcd::Comparison::MOD_REVISION);
-    if (is_existence_check || comparison.is_lower_bound) {
+    if (comparison.value) {
+      output.set_target(etcd::Comparison::VALUE);
+      output.set_value(*comparison.value);
+    } else if (is_existence_check || comparison.is_lower_bound) {
       output.set_result(etcd::Comparison::GREATER);
       output.set_mod_revision(is_existence_check ? 0 : comparison.revision - 1);
     } else {
@@ -51,6 +54,7 @@ etcd::TransactionRequest EncodeTransaction(const Transaction& transaction) {
     etcd::Put& output = *request.add_operations()->mutable_put();
     output.set_key(put.key);
     output.set_value(put.value);
+    output.set_ignore_value(put.keeps_value);
   }
   for (const KeyRange& range : transaction.deletions) {
     EncodeRange(range, *request.add_operations()->mutable_deletion());

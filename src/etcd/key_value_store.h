@@ -50,12 +50,26 @@ struct Comparison {
   static constexpr Revision kAnyExisting = -1;
   std::string key;
   Revision revision = 0;
-  bool is_lower_bound = false;  // A later revision satisfies it too. Not for a BatchingStore.
+  bool is_lower_bound = false;  // A later revision satisfies it too.
+  // If set, it holds instead if `key` exists with this value, and `revision` must be 0.
+  std::optional<std::string> value;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang 14 misreads the generated comparison with 0.
+  auto operator<=>(const Comparison&) const = default;
+  // `entry` is null if the key is missing.
+  bool IsSatisfiedBy(const KeyValue* entry) const {
+    if (entry == nullptr) return revision == 0 && !value;
+    if (value) return entry->value == *value;
+    if (is_lower_bound) return entry->revision >= revision;
+    return revision == kAnyExisting || revision == entry->revision;
+  }
 };
 
 struct Put {
   std::string key;
   std::string value;
+  // It only gives the key a new revision. A comparison must ensure that the key exists.
+  bool keeps_value = false;
 };
 
 // Atomic. If all `comparisons` hold, it runs `reads` and then the writes, which share one new
@@ -65,6 +79,8 @@ struct Transaction {
   std::vector<KeyRange> reads;
   std::vector<Put> puts;
   std::vector<KeyRange> deletions;
+  // Unless 0, a transaction without writes may read any state from this committed revision on.
+  Revision min_revision = 0;
 
   bool has_writes() const { return !puts.empty() || !deletions.empty(); }
   bool has_range_reads() const {

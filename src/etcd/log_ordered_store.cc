@@ -16,6 +16,10 @@ Task<Result<TransactionResult>> LogOrderedStore::Execute(Transaction transaction
 
 Task<Result<TransactionResult>> LogOrderedStore::ReadAfterBarrier(Transaction transaction) {
   const Transaction barrier{.deletions = {{kAbsentKey}}};
+  if (transaction.min_revision != 0) {
+    Result<TransactionResult> result = co_await store_.Execute(transaction);
+    if (!result.ok() || result->revision >= transaction.min_revision) co_return result;
+  }
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult logged, co_await store_.Execute(barrier));
   SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(std::move(transaction)));
   if (result.revision >= logged.revision) co_return result;

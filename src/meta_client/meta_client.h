@@ -56,6 +56,12 @@ class MetaClient {
     }
   }
 
+  // Sends a request without an id to the current service, with no retry and no copy.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> CallOnce(const Request& request, TimePoint deadline) {
+    return channels_[failover_.preferred_index()]->Call(request, deadline);
+  }
+
   // These read the state that the request is conditional on, and start again if it changes. Remove
   // and Rename first try the expected versions, if that of the (source) file is set.
   // `unlinked_file`, unless null, gets the file that the latest request may unlink, or 0, also if

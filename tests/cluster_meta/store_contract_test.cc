@@ -19,6 +19,7 @@ class StoreContract {
   void Check() {
     CheckRevisions();
     CheckComparisons();
+    CheckKeptValues();
     CheckRanges();
     CheckConcurrentWrites();
   }
@@ -57,6 +58,26 @@ class StoreContract {
     EXPECT_TRUE(try_put(Comparison::kAnyExisting).is_applied);
     Execute({.deletions = {{key}}});
     EXPECT_TRUE(try_put(0).is_applied);
+  }
+
+  void CheckKeptValues() {
+    const std::string key = GetKey("kept");
+    const Transaction extension{.comparisons = {{key, 1, /*is_lower_bound=*/true}},
+                                .puts = {{.key = key, .keeps_value = true}}};
+    const Transaction update{.comparisons = {{.key = key, .value = "old"}}, .puts = {{key, "new"}}};
+    EXPECT_FALSE(Execute(extension).is_applied);
+    EXPECT_FALSE(Execute(update).is_applied);
+    const Revision first = Execute({.puts = {{key, "old"}}}).revision;
+    const Revision second = Execute(extension).revision;
+    EXPECT_GT(second, first);
+    EXPECT_THAT(Read({key}).entries, ElementsAre(KeyValue{key, "old", second, first}));
+    std::vector<Task<Result<TransactionResult>>> tasks;
+    for (const Transaction& transaction : {extension, update, extension})
+      tasks.push_back(store_.Execute(transaction));
+    for (const auto& result : loop_.RunTask(WhenAll(std::move(tasks))))
+      EXPECT_TRUE(GetValue(result).is_applied);
+    EXPECT_EQ(Read({key}).entries.at(0).value, "new");
+    EXPECT_FALSE(Execute(update).is_applied);
   }
 
   void CheckRanges() {

@@ -25,7 +25,8 @@ class SlowEtcdScenarioTest : public testing::Test {
         scenario_.Write(file_, kContents);
         scenario_.Read(file_, kContents);
       });
-      ASSERT_LT(call_time / 1ms, 500);
+      EXPECT_LT(call_time / 1ms, 500);
+      if (call_time >= 500ms) return;
       scenario_.RunFor(200ms);
     }
   }
@@ -45,6 +46,16 @@ class SlowEtcdScenarioTest : public testing::Test {
     ADD_FAILURE() << "the truncate of file=" << file.id << " has failed";
   }
 
+  void StartTruncates(std::size_t rank_count, TaskScope& ranks) {
+    std::vector<Task<Result<CreateReply>>> creates;
+    while (creates.size() < rank_count) {
+      const CreateRequest request{.path = {.path = fmt::format("/rank-{}", creates.size())}};
+      creates.push_back(scenario_.control_meta().Call(request, TimePoint::max()));
+    }
+    for (const Result<CreateReply>& reply : scenario_.Run(WhenAll(std::move(creates))))
+      ranks.Spawn(TruncateRepeatedly(reply->file));
+  }
+
   Scenario scenario_{{.meta_count = 3, .lease_duration = 10s, .failover_timeout = 3s}};
   TrackedFile& file_ = scenario_.CreateFile();
   std::size_t truncate_count_ = 0;
@@ -56,7 +67,6 @@ TEST_F(SlowEtcdScenarioTest, OpenFileWorksWhileTransactionsTakeSeconds) {
   ExpectOpenFileToWorkFor(2min);
 }
 
-// A known issue. Two heartbeats in a row, of two transactions each, must take less than a lease.
 TEST_F(SlowEtcdScenarioTest, OpenFileWorksWhileTransactionsTakeAThirdOfALease) {
   SetEtcdLatency(3s);
   scenario_.RunFor(30s);
@@ -67,19 +77,36 @@ TEST_F(SlowEtcdScenarioTest, OpenFileWorksWhileTransactionsTakeAThirdOfALease) {
     }
   });
   const std::int64_t wait_ms = (call_time - 10s) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait_ms, 1000), "wait_ms");
+  EXPECT_LT(wait_ms, 1000);
+}
+
+// etcd gives up a transaction after 7 s. The test ends before the first barrier extends the log.
+TEST_F(SlowEtcdScenarioTest, LeasesLastWhileTransactionsTakeSevenSecondsAndTheEventLogIsIdle) {
+  scenario_.RunFor(3s);
+  SetEtcdLatency(3500ms);
+  ExpectOpenFileToWorkFor(45s);
+}
+
+TEST_F(SlowEtcdScenarioTest, OpenFileWorksBesideTruncatesWhileTransactionsTakeSeconds) {
+  TaskScope ranks;
+  StartTruncates(20, ranks);
+  SetEtcdLatency(1500ms);
+  ExpectOpenFileToWorkFor(2min);
+  EXPECT_GT(truncate_count_, 100);
+}
+
+// A known issue. A server must learn of each event within a lease, which takes three transactions.
+TEST_F(SlowEtcdScenarioTest, OpenFileWorksBesideTruncatesWhileTransactionsTakeHalfALease) {
+  TaskScope ranks;
+  StartTruncates(20, ranks);
+  SetEtcdLatency(3500ms);
+  EXPECT_NONFATAL_FAILURE(ExpectOpenFileToWorkFor(2min), "call_time");
 }
 
 TEST_F(SlowEtcdScenarioTest, OpenFileWorksDuringABurstOfTruncates) {
-  std::vector<Task<Result<CreateReply>>> creates;
-  while (creates.size() < 1000) {
-    const CreateRequest request{.path = {.path = fmt::format("/rank-{}", creates.size())}};
-    creates.push_back(scenario_.control_meta().Call(request, TimePoint::max()));
-  }
-  const std::vector<Result<CreateReply>> replies = scenario_.Run(WhenAll(std::move(creates)));
-  SetEtcdLatency(200ms);
   TaskScope ranks;
-  for (const Result<CreateReply>& reply : replies) ranks.Spawn(TruncateRepeatedly(reply->file));
+  StartTruncates(1000, ranks);
+  SetEtcdLatency(200ms);
   ExpectOpenFileToWorkFor(25s);
   EXPECT_GT(truncate_count_, 10'000);
 }

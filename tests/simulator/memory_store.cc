@@ -47,6 +47,10 @@ Result<TransactionResult> MemoryDatabase::Apply(const Transaction& transaction) 
   for (const Comparison& comparison : transaction.comparisons) {
     if (!IsSatisfied(comparison)) return result;
   }
+  for (const Put& put : transaction.puts) {
+    if (put.keeps_value && !entries_.contains(put.key))
+      return MakeError(EINVAL, "key={} has no value to keep", put.key);
+  }
   for (const KeyRange& range : transaction.reads) {
     RangeResult& output = result.ranges.emplace_back();
     auto [position, end] = FindRange(range);
@@ -64,9 +68,10 @@ Result<TransactionResult> MemoryDatabase::Apply(const Transaction& transaction) 
     const auto found = entries_.find(put.key);
     const Revision creation_revision =
         found != entries_.end() ? found->second.creation_revision : revision_;
+    const std::string value = put.keeps_value ? found->second.value : put.value;
     EraseRange({put.key});
     live_bytes_ +=
-        GetStoredSize(entries_[put.key] = {put.key, put.value, revision_, creation_revision});
+        GetStoredSize(entries_[put.key] = {put.key, value, revision_, creation_revision});
   }
   result.is_applied = true;
   result.revision = revision_;
@@ -89,10 +94,7 @@ void MemoryDatabase::EraseRange(const KeyRange& range) {
 
 bool MemoryDatabase::IsSatisfied(const Comparison& comparison) const {
   const auto found = entries_.find(comparison.key);
-  if (found == entries_.end()) return comparison.revision == 0;
-  if (comparison.is_lower_bound) return found->second.revision >= comparison.revision;
-  return comparison.revision == Comparison::kAnyExisting ||
-         comparison.revision == found->second.revision;
+  return comparison.IsSatisfiedBy(found != entries_.end() ? &found->second : nullptr);
 }
 
 Task<Result<TransactionResult>> MemoryStore::Execute(Transaction transaction) {

@@ -99,7 +99,7 @@ Task<Result<FileEventPage>> EventLog::Read(ServerId server, Revision after_revis
   if (after_revision >= tail_.start_revision) {
     page = BuildPage(tail_, server, after_revision);
   } else {
-    SF_CO_ASSIGN_OR_RETURN(const Window window, co_await LoadWindow(after_revision));
+    SF_CO_ASSIGN_OR_RETURN(const Window window, co_await LoadWindow(after_revision, last.revision));
     page = BuildPage(window, server, after_revision);
   }
   page.has_more = page.through_revision < last.revision;
@@ -160,7 +160,7 @@ Task<Status> EventLog::WaitForTail(Revision min_revision, Revision last_revision
 
 Task<Status> EventLog::ExtendTail(Revision last_revision) {
   for (std::size_t count = 0; tail_.end_revision < last_revision; ++count) {
-    SF_CO_ASSIGN_OR_RETURN(Window window, co_await LoadWindow(tail_.end_revision));
+    SF_CO_ASSIGN_OR_RETURN(Window window, co_await LoadWindow(tail_.end_revision, last_revision));
     if (count == kMaxWindowCountPerExtension || window.end_revision <= tail_.end_revision) {
       tail_ = {last_revision, last_revision};
       tail_memory_size_ = 0;
@@ -186,11 +186,13 @@ void EventLog::ShortenTail() {
   }
 }
 
-Task<Result<EventLog::Window>> EventLog::LoadWindow(Revision start_revision) {
+Task<Result<EventLog::Window>> EventLog::LoadWindow(Revision start_revision,
+                                                    Revision last_revision) {
   const Transaction read{.reads = {{kLastEventKey},
                                    kEvents.GetRange(start_revision + 1, kWindowEventCount),
                                    kNewEvents.GetRange(),
-                                   {kEventHorizonKey}}};
+                                   {kEventHorizonKey}},
+                         .min_revision = last_revision};
   SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await runner_.store().Execute(read));
   SF_CO_ASSIGN_OR_RETURN(const auto horizon, DecodeStored<Revision>(result.ranges[3]));
   Window window{start_revision, start_revision, horizon.value};

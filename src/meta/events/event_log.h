@@ -60,7 +60,8 @@ class EventLog {
     std::deque<Event> events;
   };
 
-  Task<Result<Window>> LoadWindow(Revision start_revision);
+  // Reads a state of the log that reaches at least `last_revision`.
+  Task<Result<Window>> LoadWindow(Revision start_revision, Revision last_revision);
   // Waits until the tail has `min_revision`, or until `deadline`. The log ends at `last_revision`.
   Task<Status> WaitForTail(Revision min_revision, Revision last_revision, TimePoint deadline);
   Task<Status> ExtendTail(Revision last_revision);

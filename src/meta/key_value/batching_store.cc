@@ -1,6 +1,7 @@
 #include "meta/key_value/batching_store.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -35,39 +36,36 @@ std::size_t CountValueBytes(const Transaction& transaction) {
   return size;
 }
 
-bool IsSatisfied(const Comparison& comparison, const RangeResult& key) {
-  if (key.entries.empty()) return comparison.revision == 0;
-  return comparison.revision == Comparison::kAnyExisting ||
-         comparison.revision == key.entries[0].revision;
+// Whether `comparison` holds after `write` if it held before. `write` is null for a deletion.
+bool IsPreservedBy(const Comparison& comparison, const Put* write) {
+  if (write == nullptr) return false;
+  if (comparison.value) return write->keeps_value;
+  return comparison.is_lower_bound || comparison.revision == Comparison::kAnyExisting;
 }
 
-// Builds one transaction with the effect of several in sequence. It refers to their strings.
+// Builds one transaction with the effect of several in sequence. It refers to their elements.
 class WriteMerger {
  public:
   // Returns false if the outcome of `transaction` depends on the writes that were added before.
   bool Add(const Transaction& transaction) {
     for (const Comparison& comparison : transaction.comparisons) {
       const auto written = writes_.find(comparison.key);
-      if (written == writes_.end()) continue;
-      if (written->second == nullptr || comparison.revision != Comparison::kAnyExisting)
-        return false;
+      if (written != writes_.end() && !IsPreservedBy(comparison, written->second)) return false;
     }
-    for (const Comparison& comparison : transaction.comparisons) {
-      comparisons_.emplace(comparison.key, comparison.revision);
+    comparisons_.insert(transaction.comparisons.begin(), transaction.comparisons.end());
+    for (const Put& put : transaction.puts) {
+      if (!put.keeps_value || !writes_.contains(put.key)) writes_[put.key] = &put;
     }
-    for (const Put& put : transaction.puts) writes_[put.key] = &put.value;
     for (const KeyRange& range : transaction.deletions) writes_[range.key] = nullptr;
     return true;
   }
 
   Transaction Build() const {
     Transaction merged;
-    for (const auto& [key, revision] : comparisons_) {
-      merged.comparisons.push_back({std::string(key), revision});
-    }
-    for (const auto& [key, value] : writes_) {
-      if (value != nullptr) {
-        merged.puts.push_back({std::string(key), *value});
+    merged.comparisons.assign(comparisons_.begin(), comparisons_.end());
+    for (const auto& [key, put] : writes_) {
+      if (put != nullptr) {
+        merged.puts.push_back(*put);
       } else {
         merged.deletions.push_back({std::string(key)});
       }
@@ -76,8 +74,8 @@ class WriteMerger {
   }
 
  private:
-  std::set<std::pair<std::string_view, Revision>> comparisons_;
-  std::map<std::string_view, const std::string*> writes_;  // Null for a deletion.
+  std::set<std::reference_wrapper<const Comparison>, std::less<Comparison>> comparisons_;
+  std::map<std::string_view, const Put*> writes_;  // Null for a deletion.
 };
 
 }  // namespace
@@ -158,6 +156,10 @@ Task<> BatchingStore::ExecuteReads(Batch batch) {
         merged.reads.push_back(range);
     }
   }
+  const auto [lowest, highest] = std::ranges::minmax_element(
+      batch, {}, [](const Request& request) { return request.transaction.min_revision; });
+  if (lowest->transaction.min_revision != 0)
+    merged.min_revision = highest->transaction.min_revision;
   const Result<TransactionResult> result = co_await store_.Execute(std::move(merged));
   for (const Request& request : batch) {
     if (!result.ok()) {
@@ -206,7 +208,8 @@ Task<> BatchingStore::SeparateConflicts(Batch batch) {
   }
   const Result<TransactionResult> result = co_await store_.Execute(std::move(read));
   const auto is_satisfied = [&](const Comparison& comparison) {
-    return IsSatisfied(comparison, result->ranges[indexes.at(comparison.key)]);
+    const std::vector<KeyValue>& entries = result->ranges[indexes.at(comparison.key)].entries;
+    return comparison.IsSatisfiedBy(entries.empty() ? nullptr : entries.data());
   };
   std::size_t queued_count = 0;
   for (Request& request : batch) {

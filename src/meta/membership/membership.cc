@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "meta/membership/lease_renewal.h"
 #include "meta/membership/registration.h"
 #include "meta/membership/shard_moves.h"
 #include "meta/membership/unfit_servers.h"
@@ -34,8 +35,7 @@ Task<Result<ServerRecord>> ReadServer(Operation& operation, ServerId id) {
 // Buffers `progress` and returns the server's record, if `incarnation` is the latest.
 Task<Result<ServerRecord>> PublishProgress(Operation& operation, ServerId id,
                                            Incarnation incarnation, ServerProgress progress) {
-  const std::string key = kServerLeases.GetKey(id);
-  auto lease_task = operation.Read<ServerProgress>(key);
+  auto lease_task = ReadValue<ServerProgress>(operation.store(), kServerLeases.GetKey(id));
   lease_task.Start();
   SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await lease_task);
@@ -62,7 +62,7 @@ Task<Result<ServerRecord>> PublishProgress(Operation& operation, ServerId id,
   if (progress.position < lease.value.position) progress = lease.value;
   progress.view_revision = std::max(progress.view_revision, lease.value.view_revision);
   progress.event_revision = std::max(progress.event_revision, lease.value.event_revision);
-  operation.Write(key, progress);
+  WriteLease(operation, id, lease, progress);
   co_return std::move(stored.value);
 }
 
@@ -222,15 +222,31 @@ Task<Result<HeartbeatReply>> Membership::TryHeartbeat(Operation& operation,
   co_return reply;
 }
 
-Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connection_id,
-                                                         HeartbeatRequest request) {
-  last_renewals_.try_emplace(connection_id);
+Task<Result<HeartbeatReply>> Membership::CommitHeartbeat(std::uint64_t connection_id,
+                                                         const HeartbeatRequest& request) {
+  // An extension advances no witness, which the heartbeat in progress does.
+  const bool may_be_extension = connections_[connection_id].heartbeat_count++ != 0;
   co_await WaitForHeartbeatRound();
+  if (may_be_extension) {
+    SF_CO_ASSIGN_OR_RETURN(std::optional<HeartbeatReply> reply,
+                           co_await TryExtendLease(runner_.store(), views_, guard_, request));
+    if (reply) co_return std::move(*reply);
+  }
   auto renewal = runner_.Run<HeartbeatReply>(
       [&](Operation& operation) { return TryHeartbeat(operation, request); });
-  SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply, co_await renewal);
-  if (last_renewals_.contains(connection_id))
-    last_renewals_[connection_id] = {request.server, reply.lease_revision};
+  co_return co_await renewal;
+}
+
+Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connection_id,
+                                                         HeartbeatRequest request) {
+  Result<HeartbeatReply> renewal = co_await CommitHeartbeat(connection_id, request);
+  if (const auto entry = connections_.find(connection_id); entry != connections_.end()) {
+    auto& [last_renewal, heartbeat_count] = entry->second;
+    --heartbeat_count;
+    if (renewal.ok() && renewal->lease_revision >= last_renewal.revision)
+      last_renewal = {request.server, renewal->lease_revision};
+  }
+  SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply, std::move(renewal));
   // As of the renewal, so that the view has every registration that preceded it.
   SF_CO_ASSIGN_OR_RETURN(const MarkerRevisions markers,
                          co_await markers_.ReadMarkers(reply.lease_revision));
@@ -254,9 +270,9 @@ Task<> Membership::WaitForHeartbeatRound() {
 }
 
 Task<Status> Membership::HandleDisconnect(std::uint64_t connection_id) {
-  const auto entry = last_renewals_.extract(connection_id);
-  if (entry.empty() || entry.mapped().revision == 0) co_return Status();
-  co_return co_await MarkDown(entry.mapped(), /*is_expired=*/false);
+  const auto entry = connections_.extract(connection_id);
+  if (entry.empty() || entry.mapped().last_renewal.revision == 0) co_return Status();
+  co_return co_await MarkDown(entry.mapped().last_renewal, /*is_expired=*/false);
 }
 
 Task<Result<ProgressBarrierReply>> Membership::CreateProgressBarrier(ServerId requester) {

@@ -35,11 +35,17 @@ class Membership {
     ServerId server = 0;
     Revision revision = 0;
   };
+  struct Connection {
+    Renewal last_renewal;
+    std::size_t heartbeat_count = 0;  // In progress.
+  };
 
   Task<Result<RegisterReply>> TryRegister(Operation& operation, const RegisterRequest& request);
   // kMetaUnavailableError while CrashLoopTracker delays the return of the disk.
   Task<Status> CheckMayReturn(Operation& operation, const RegisterRequest& request);
   Task<Result<HeartbeatReply>> TryHeartbeat(Operation& operation, const HeartbeatRequest& request);
+  Task<Result<HeartbeatReply>> CommitHeartbeat(std::uint64_t connection_id,
+                                               const HeartbeatRequest& request);
   // Heartbeats that start together share their transactions.
   Task<> WaitForHeartbeatRound();
   // Returns those of the `silent` leases that no guarantor extends any more.
@@ -59,7 +65,7 @@ class Membership {
   CrashLoopTracker crash_loops_;
   LeaseTracker tracker_;
   TimePoint round_time_;  // Of the latest round of heartbeats, which may be in the future.
-  std::map<std::uint64_t, Renewal> last_renewals_;  // By connection id.
+  std::map<std::uint64_t, Connection> connections_;  // By id.
 };
 
 Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequest& request);

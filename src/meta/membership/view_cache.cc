@@ -44,11 +44,17 @@ Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetViewThrough(
     Revision marker_revision) {
   if (view_->revision >= marker_revision) co_return view_;
   const Semaphore::Permit permit = co_await reload_mutex_.Acquire();
-  if (view_->revision < marker_revision) SF_CO_RETURN_IF_ERROR(co_await Reload());
+  if (view_->revision < marker_revision) SF_CO_RETURN_IF_ERROR(co_await Reload(marker_revision));
   co_return view_;
 }
 
-Task<Status> ViewCache::Reload() {
+Revision ViewCache::FindLiveRecordRevision(ServerId id, Incarnation incarnation) const {
+  const ServerInfo* server = view_->FindServer(id);
+  const bool is_live = server != nullptr && server->is_live && server->incarnation == incarnation;
+  return is_live ? record_revisions_.at(id) : 0;
+}
+
+Task<Status> ViewCache::Reload(Revision min_revision) {
   const Transaction read{.reads = {{kMembershipKey},
                                    kServers.GetRange(),
                                    kShards.GetRange(),
@@ -63,7 +69,8 @@ Task<Status> ViewCache::Reload() {
                                    {kPoolsKey},
                                    {kPoolLinksKey},
                                    {kWeightsKey},
-                                   {kRestoreKey}}};
+                                   {kRestoreKey}},
+                         .min_revision = min_revision};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
   std::map<ServerId, ShardState> shards;
@@ -76,10 +83,12 @@ Task<Status> ViewCache::Reload() {
       ParseServerIds(kSingleDomainServers, result.ranges[7]);
   const std::set<ServerId> awaited_servers = ParseServerIds(kAwaitedServers, result.ranges[10]);
   for (const KeyValue& marker : result.ranges[0].entries) view.revision = marker.revision;
+  std::map<ServerId, Revision> record_revisions;
   for (const KeyValue& entry : result.ranges[1].entries) {
     SF_CO_ASSIGN_OR_RETURN(const ServerRecord record, DecodeValue<ServerRecord>(entry));
     if (record.is_removed) continue;
     const auto id = static_cast<ServerId>(kServers.ParseId(entry.key));
+    record_revisions[id] = entry.revision;
     view.servers.push_back({.id = id,
                             .address = record.address,
                             .incarnation = record.incarnation,
@@ -128,6 +137,7 @@ Task<Status> ViewCache::Reload() {
   }
   recoveries_.NoteView(*view_, view);
   history_.AddView(*view_, view);
+  record_revisions_ = std::move(record_revisions);
   view_ = std::make_shared<const ClusterView>(std::move(view));
   co_return Status();
 }

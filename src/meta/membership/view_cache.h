@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "meta/key_value/operation.h"
@@ -36,16 +37,19 @@ class ViewCache {
   bool HasRestartWithin(Duration duration) const {
     return restart_time_ && clock_.Now() - *restart_time_ < duration;
   }
+  // The revision of the record of `id`, if the cached view has `incarnation` as live, or else 0.
+  Revision FindLiveRecordRevision(ServerId id, Incarnation incarnation) const;
   const RecoveryTracker& recoveries() const { return recoveries_; }
 
  private:
-  Task<Status> Reload();
+  Task<Status> Reload(Revision min_revision);
 
   const Clock& clock_;
   std::optional<TimePoint> restart_time_;
   RecoveryTracker recoveries_{clock_};
   KeyValueStore& store_;
   std::shared_ptr<const ClusterView> view_;
+  std::map<ServerId, Revision> record_revisions_;  // Of the servers of `view_`.
   ViewHistory history_;
   Semaphore reload_mutex_;
 };

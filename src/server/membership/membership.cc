@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kShutDownTimeout = 3s;
+// Extensions start when the last successful renewal was sent this many intervals ago.
+constexpr int kLateIntervalCount = 2;
 constexpr Duration kOverdueDelay = kHeartbeatInterval * 5 / 4;
 
 }  // namespace
@@ -46,11 +48,35 @@ Task<Status> Membership::KeepLease() {
   const Duration interval = std::min(kHeartbeatInterval, view_.settings.GetLeaseDuration() / 4);
   // Servers that start together would otherwise keep sending their heartbeats together.
   TimePoint next_time = loop_.Now() + AddJitter(loop_, interval);
+  TaskScope extender;
+  extender.Spawn(ExtendLeaseWhileLate(interval));
   while (true) {
     co_await SleepUntil(loop_, next_time);
     next_time = loop_.Now() + interval;
     SF_CO_RETURN_IF_ERROR(co_await RenewLease());
   }
+}
+
+Task<> Membership::ExtendLeaseWhileLate(Duration interval) {
+  const auto get_due_time = [&] {
+    return lease_.expiry() - view_.settings.GetLeaseDuration() + kLateIntervalCount * interval;
+  };
+  TaskScope extensions;
+  while (true) {
+    co_await SleepFor(loop_, interval);
+    while (loop_.Now() < get_due_time()) co_await SleepUntil(loop_, get_due_time());
+    extensions.Spawn(SendExtension());
+  }
+}
+
+// It publishes no progress, so it conflicts with no heartbeat. The next one is its only retry.
+Task<> Membership::SendExtension() {
+  HeartbeatRequest request = MakeHeartbeat(/*is_recovered=*/false);
+  request.progress = {};
+  const TimePoint send_time = loop_.Now();
+  Result<HeartbeatReply> reply =
+      co_await meta_.CallOnce(request, send_time + view_.settings.GetLeaseDuration());
+  if (reply.ok()) ApplyReply(std::move(*reply), send_time);
 }
 
 Task<> Membership::WaitUntilHeartbeatIsOverdue() {
@@ -79,23 +105,26 @@ Task<Status> Membership::SendHeartbeat(bool is_recovered) {
   // A second request would be no faster, and would conflict with this one.
   SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply,
                          co_await meta_.Call(request, send_time + lease_duration));
-  witness_.NoteReply(reply);
   heartbeat_position_ = std::max(heartbeat_position_, request.progress.position);
+  if (!ApplyReply(std::move(reply), send_time)) co_return co_await SendHeartbeat(is_recovered);
+  co_return Status();
+}
+
+bool Membership::ApplyReply(HeartbeatReply reply, TimePoint send_time) {
+  witness_.NoteReply(reply);
   if (reply.view && reply.view->revision > view_.revision) {
-    // A concurrent heartbeat has replaced the view that the update refers to.
-    if (reply.view->base_revision != 0 && reply.view->base_revision != view_.revision)
-      co_return co_await SendHeartbeat(is_recovered);
+    if (reply.view->base_revision != 0 && reply.view->base_revision != view_.revision) return false;
     view_ = view_.ApplyUpdate(std::move(*reply.view));
     on_view_(view_);
   }
-  lease_.ExtendTo(send_time + lease_duration);
+  lease_.ExtendTo(send_time + view_.settings.GetLeaseDuration());
   is_heartbeat_overdue_ = false;
   overdue_timer_.StartAfter(kOverdueDelay, [this] {
     is_heartbeat_overdue_ = true;
     became_overdue_.NotifyAll();
   });
   events_.NoteHeartbeat(reply, send_time);
-  co_return Status();
+  return true;
 }
 
 HeartbeatRequest Membership::MakeHeartbeat(bool is_recovered) const {

@@ -44,6 +44,12 @@ class Membership {
 
  private:
   Task<Status> SendHeartbeat(bool is_recovered);
+  // Returns false, without extending the lease, if a concurrent heartbeat has replaced the view
+  // that the update in `reply` refers to.
+  bool ApplyReply(HeartbeatReply reply, TimePoint send_time);
+  // While replies are late, it keeps the rate of the renewals at one for each `interval`.
+  Task<> ExtendLeaseWhileLate(Duration interval);
+  Task<> SendExtension();
   HeartbeatRequest MakeHeartbeat(bool is_recovered) const;
   ServerProgress GetProgress() const;
 
