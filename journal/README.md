@@ -96,6 +96,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 ## Metadata and operation
 
 - [Open files beside a slow etcd](slow-etcd.md)
+- [Overloads, and the bounds of repeated work](overload.md)
 - [Leases without etcd's leases](metadata-leases.md)
 - [4,000 creates at once](metadata-batching.md)
 - [Round trips of a metadata call](metadata-round-trips.md)

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "meta_client/meta_session.h"
 #include "protocol/write_intent_messages.h"
 #include "unit/meta/meta_fixture.h"
@@ -233,6 +235,20 @@ TEST_F(UserShareTest, TheNamesOfOneUserDoNotStopAnother) {
     FillEtcd([&](int) { return CreateSymlink(fmt::format("/{}", ++link_count), kMaxPathSize); });
   }
   ExpectOtherUserCanWork();
+}
+
+// A known issue. The shares are only in the services' memory.
+TEST_F(UserShareTest, RestartsOfTheServicesDoNotRenewAShare) {
+  int link_count = 0;
+  const auto create_link = [&](int) {
+    return CreateSymlink(fmt::format("/{}", ++link_count), kMaxPathSize);
+  };
+  FillEtcd(create_link);
+  for (std::size_t index = 0; index < kServiceCount; ++index)
+    ASSERT_TRUE(StartService(index, {}).ok());
+  simulator_.RunFor(6s);
+  const int code = create_link(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ENOSPC), "code");
 }
 
 TEST_F(UserShareTest, TheOutcomesOfOneUserDoNotStopAnother) {
