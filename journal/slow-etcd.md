@@ -79,3 +79,10 @@ The loads of the view and of the event log's tail also lost their barrier, since
 
 In the simulator, the leases then last at 3.5 to 7 s for each transaction, and an open file works beside truncates at 1.5 to 3 s. **Not solved:** at 3.5 to 7 s, each new event or barrier is applied later than a lease, and calls wait for it.
 That needs the events in the reply of the renewal's own transaction, and so a range read in etcd's log. After an election, extensions also take two transactions until the service is confirmed.
+
+On real processes, with 2,000 ranks creating files, one run each. At 9 IOPS, where a flush took about 1 s, whole heartbeats timed out while the extensions kept the leases. The earlier build's run there included an election.
+
+| Longest stall of an open file | Before | After |
+|---|--:|--:|
+| 14 IOPS | 2.1 s | 0.1 s |
+| 9 IOPS | 22.7 s | 1.0 s |
