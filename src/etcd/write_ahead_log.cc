@@ -20,6 +20,8 @@ namespace {
 // A frame starts with the size of its record in 56 bits, followed by the size of its padding.
 constexpr int kSizeBitCount = 56;
 constexpr std::uint64_t kFrameAlignment = 8;
+constexpr std::size_t kFrameHeaderSize = 8;
+constexpr std::uint64_t kLogSectorSize = 512;
 constexpr std::uint64_t kPaddingFlag = 0x80;
 constexpr std::uint64_t kMaxRecordSize = 64 * kMiB;
 
@@ -31,21 +33,44 @@ struct LogFileEnd {
   // Of the intact records.
   std::streamoff size = 0;
   std::uint32_t crc = 0;
-  bool is_torn = false;
+  bool is_corrupt = false;  // An invalid record follows them, and no torn write explains it.
 };
 
-std::optional<etcd::LogRecord> ReadRecord(std::istream& file) {
+struct Frame {
+  std::uint64_t record_size = 0;
+  // The record and its padding, with zeros past the end of the file. Empty above kMaxRecordSize.
+  std::string bytes;
+};
+
+Frame ReadFrame(std::istream& file) {
   std::uint64_t header = 0;
   file.read(reinterpret_cast<char*>(&header), sizeof(header));
-  const std::uint64_t size = header & ((std::uint64_t{1} << kSizeBitCount) - 1);
-  if (!file || size == 0 || size > kMaxRecordSize) return std::nullopt;
-  std::string bytes(size + (header >> kSizeBitCount) % kFrameAlignment, '\0');
+  Frame frame{header & ((std::uint64_t{1} << kSizeBitCount) - 1)};
+  if (frame.record_size == 0 || frame.record_size > kMaxRecordSize) return frame;
+  frame.bytes.resize(frame.record_size + (header >> kSizeBitCount) % kFrameAlignment);
+  file.read(frame.bytes.data(), std::ssize(frame.bytes));
+  return frame;
+}
+
+std::optional<etcd::LogRecord> ReadRecord(std::istream& file) {
+  const Frame frame = ReadFrame(file);
   etcd::LogRecord record;
-  if (!file.read(bytes.data(), std::ssize(bytes)) ||
-      !record.ParseFromArray(bytes.data(), static_cast<int>(size))) {
+  if (!file || frame.bytes.empty() ||
+      !record.ParseFromArray(frame.bytes.data(), static_cast<int>(frame.record_size))) {
     return std::nullopt;
   }
   return record;
+}
+
+// etcd's test for a torn write. The files are preallocated, so such a sector holds only zeros.
+bool HasUnwrittenSector(std::string_view bytes, std::uint64_t file_offset) {
+  while (!bytes.empty()) {
+    const std::string_view sector = bytes.substr(0, kLogSectorSize - file_offset % kLogSectorSize);
+    if (sector.find_first_not_of('\0') == std::string_view::npos) return true;
+    bytes.remove_prefix(sector.size());
+    file_offset += sector.size();
+  }
+  return false;
 }
 
 Result<LogFileEnd> ReadLogFile(const std::string& path) {
@@ -74,11 +99,10 @@ Result<LogFileEnd> ReadLogFile(const std::string& path) {
     if (newest_snapshot.index <= end.state.committed_index()) end.last_snapshot = newest_snapshot;
   }
   if (file.bad()) return MakeSystemError("read " + path, EIO);
-  // The rest of a file is preallocated.
-  std::uint64_t header = 0;
   file.clear();
-  file.seekg(end.size).read(reinterpret_cast<char*>(&header), sizeof(header));
-  end.is_torn = header != 0;
+  const Frame next = ReadFrame(file.seekg(end.size));
+  end.is_corrupt =
+      next.record_size != 0 && !HasUnwrittenSector(next.bytes, end.size + kFrameHeaderSize);
   return end;
 }
 
@@ -98,9 +122,11 @@ Status UpdateLogState(const std::string& log_directory,
   const std::string& path = paths.back();
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
   if (!file.is_valid()) return MakeSystemError("open " + path);
-  // A running member holds this lock.
   const struct flock lock = {.l_type = F_WRLCK};
-  if (::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return MakeSystemError("lock " + path);
+  if (::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) {
+    if (errno != EAGAIN) return MakeSystemError("lock " + path);
+    return MakeError(EBUSY, "a running etcd member has locked path={}; stop it first", path);
+  }
   SF_ASSIGN_OR_RETURN(const LogFileEnd end, ReadLogFile(path));
   etcd::LogState state = end.state;
   update(state);
@@ -108,11 +134,11 @@ Status UpdateLogState(const std::string& log_directory,
   record.set_type(etcd::LogRecord::STATE);
   record.set_data(state.SerializeAsString());
   record.set_crc(ComputeCrc32c(AsBytes(record.data()), end.crc));
-  if (end.is_torn || record.data() == end.state.SerializeAsString()) return {};
-  if (::lseek(file.get(), end.size, SEEK_SET) < 0 ||
-      !WriteFully(file.get(), AsBytes(EncodeFrame(record)))) {
+  if (end.is_corrupt || record.data() == end.state.SerializeAsString()) return {};
+  // A header of zeros ends the log, and etcd then erases the rest of a torn write.
+  const std::string bytes = EncodeFrame(record) + std::string(kFrameHeaderSize, '\0');
+  if (::lseek(file.get(), end.size, SEEK_SET) < 0 || !WriteFully(file.get(), AsBytes(bytes)))
     return MakeSystemError("write " + path);
-  }
   return {};
 }
 

@@ -27,8 +27,8 @@ struct RaftLeader {
   std::uint64_t term = 0;  // It was elected in this term or a later one.
 };
 
-// The next two change the log of a stopped member, but leave one that ends in a torn record to
-// etcd's repair.
+// The next two change the log of a stopped member, and return EBUSY for a running one. They
+// overwrite a torn record, but leave a log with a corrupt one unchanged, which etcd then refuses.
 
 // Logs a vote for `leader`, unless the log has reached its term.
 Status RaiseLogTerm(const std::string& log_directory, const RaftLeader& leader);

@@ -26,6 +26,8 @@ namespace {
 
 using ::testing::HasSubstr;
 
+constexpr std::size_t kInvalidRecordSize = 2048;
+
 class EtcdMemberTest : public EtcdFixture {
  protected:
   EtcdMemberTest() : EtcdFixture(3) {}
@@ -100,6 +102,36 @@ class EtcdMemberTest : public EtcdFixture {
             .bind_host = addresses_.bind_host,
             .data_directory = cluster_.GetDataDirectory(Etcd(index)),
             .certificate_directory = GetCertificateDirectory()};
+  }
+  std::string GetLogDirectory(std::uint32_t index) const {
+    return cluster_.GetDataDirectory(Etcd(index)) + kLogPath;
+  }
+  // Leaves all members stopped. Member 0 has not logged that the entry is committed.
+  void WriteLastEntry() {
+    for (std::uint32_t index = 0; index < 3; ++index) cluster_.Kill(Meta(index));
+    MakeLeader(1);
+    cluster_.Kill(Etcd(2));
+    const Transaction write{.puts = {{"/last", "value"}}};
+    ASSERT_TRUE(IsOk(loop_->RunTask(client_->Execute(1, write, 1min))));
+    cluster_.Kill(Etcd(0));
+    cluster_.Kill(Etcd(1));
+  }
+  // Appends a frame of kInvalidRecordSize to the log of member 0, with zeros after `written_size`.
+  void AppendInvalidRecord(std::size_t written_size) const {
+    std::fstream file(GetValue(ListLogFiles(GetLogDirectory(0))).back());
+    std::uint64_t header = 0;
+    while (file.read(reinterpret_cast<char*>(&header), sizeof(header)) && header != 0)
+      file.ignore((static_cast<std::uint32_t>(header) + 7LL) / 8 * 8);
+    header = kInvalidRecordSize;
+    file.seekp(-std::streamoff{sizeof(header)}, std::ios::cur);
+    file.write(reinterpret_cast<const char*>(&header), sizeof(header));
+    ASSERT_TRUE(file << std::string(written_size, 'x') << std::flush);
+  }
+  void ExpectForcedStartKeepsLastEntry() {
+    cluster_.Start(Etcd(0), {"--force-new-cluster"});
+    ASSERT_TRUE(WaitUntil([&] { return IsServing(0); }));
+    const KeyRange key{"/last"};
+    EXPECT_EQ(GetValue(loop_->RunTask(client_->ReadLocally(0, key, 1min))).entries.size(), 1);
   }
   // Runs etcd as `stripeflow etcd` does after its check.
   std::unique_ptr<Subprocess> StartWithoutCheck(std::uint32_t index) const {
@@ -222,7 +254,7 @@ TEST_F(EtcdMemberTest, AnOldCopyStartsPastTheTermOfTheLeaderThatItAcknowledged) 
   ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
   cluster_.Kill(Etcd(1));
   PutCopyBack(Etcd(1));
-  const std::string log_directory = cluster_.GetDataDirectory(Etcd(1)) + kLogPath;
+  const std::string log_directory = GetLogDirectory(1);
   const std::uint64_t old_term = GetValue(ReadLogEnd(log_directory)).term;
   ASSERT_TRUE(IsOk(WaitUntilMemberMayVote(DescribeMember(1))));
   EXPECT_GT(GetValue(ReadLogTerm(log_directory)), old_term);
@@ -527,17 +559,32 @@ TEST_F(EtcdMemberTest, MembersJoinInTurnAfterAForcedNewCluster) {
 
 // A member logs that an entry is committed only with the next one.
 TEST_F(EtcdMemberTest, AForcedNewClusterKeepsTheLastAcknowledgedEntry) {
-  for (std::uint32_t index = 0; index < 3; ++index) cluster_.Kill(Meta(index));
-  MakeLeader(1);
-  cluster_.Kill(Etcd(2));
-  const Transaction write{.puts = {{"/last", "value"}}};
-  ASSERT_TRUE(IsOk(loop_->RunTask(client_->Execute(1, write, 1min))));
-  cluster_.Kill(Etcd(0));
-  cluster_.Kill(Etcd(1));
-  cluster_.Start(Etcd(0), {"--force-new-cluster"});
-  ASSERT_TRUE(WaitUntil([&] { return IsServing(0); }));
-  const KeyRange key{"/last"};
-  EXPECT_EQ(GetValue(loop_->RunTask(client_->ReadLocally(0, key, 1min))).entries.size(), 1);
+  WriteLastEntry();
+  ExpectForcedStartKeepsLastEntry();
+}
+
+TEST_F(EtcdMemberTest, AForcedNewClusterKeepsTheEntryBeforeATornRecord) {
+  WriteLastEntry();
+  AppendInvalidRecord(/*written_size=*/600);
+  ExpectForcedStartKeepsLastEntry();
+}
+
+// Acknowledged entries may follow it, so etcd must still find it and refuse to start.
+TEST_F(EtcdMemberTest, ACorruptRecordIsNotOverwritten) {
+  WriteLastEntry();
+  AppendInvalidRecord(/*written_size=*/kInvalidRecordSize);
+  const std::string path = GetValue(ListLogFiles(GetLogDirectory(0))).back();
+  const std::string contents = GetValue(ReadTextFile(path, kGiB));
+  ASSERT_TRUE(IsOk(RaiseLogTerm(GetLogDirectory(0), {.member_id = 1, .term = 1000})));
+  EXPECT_TRUE(GetValue(ReadTextFile(path, kGiB)) == contents);
+}
+
+TEST_F(EtcdMemberTest, AForcedStartBesideTheRunningMemberFails) {
+  // WaitUntilMemberMayVote would retry after EAGAIN, until the member stops.
+  ASSERT_EQ(CommitLogEnd(GetLogDirectory(0)).code(), EBUSY);
+  EtcdMember member = DescribeMember(0);
+  member.forces_new_cluster = true;
+  EXPECT_EQ(WaitUntilMemberMayVote(member).status().code(), EBUSY);
 }
 
 TEST_F(EtcdMemberTest, AMemberWithoutAMajoritySavesNoBackup) {
