@@ -1,7 +1,6 @@
 #include "cli/monitoring_options.h"
 
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -44,7 +43,7 @@ void MonitoringOptions::SetLogFormat() const {
   formatter->add_flag<MessageFormatter>('*', logs_json_)
       .set_pattern(logs_json_ ? R"({"time":"%Y-%m-%dT%H:%M:%S.%e%z","level":"%l","message":%*})"
                               : "[%Y-%m-%d %H:%M:%S.%e] [%l] %*");
-  SetServiceLog("service", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  SetServiceLog("service");
   spdlog::set_formatter(std::move(formatter));
 }
 

@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <sched.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
@@ -105,7 +104,7 @@ class MountCommand final : public Command {
     options_.mount_point = std::filesystem::absolute(options_.mount_point, error);
     if (error) return MakeSystemError("resolve the mount point", error.value());
     if (!is_foreground_) return ServeInBackground();
-    SetServiceLog("mount", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    SetServiceLog("mount");
     return Serve([] { return Status(); });
   }
 

@@ -1,7 +1,7 @@
 #include "cli/service_log.h"
 
 #include <spdlog/details/log_msg_buffer.h>
-#include <spdlog/sinks/sink.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -12,12 +12,24 @@
 #include <thread>
 
 #include "base/event_loop.h"
+#include "base/text_file.h"
 
 namespace stripeflow {
 namespace {
 
 constexpr std::size_t kMaxMessageCount = 4096;
 constexpr Duration kWriteTimeout = 100ms;
+
+// spdlog's own sink would block while it holds the lock of `stderr`, which the process's exit
+// needs.
+class StandardErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t text;
+    formatter_->format(message, text);
+    WriteFully(STDERR_FILENO, AsBytes({text.data(), text.size()}));
+  }
+  void flush_() override {}
+};
 
 // Writes on a thread of its own. Unlike spdlog's asynchronous logger, it waits for each message
 // while the destination keeps up, so a crash loses none, and it does not delay the process's exit.
@@ -92,6 +104,10 @@ void SetServiceLog(const std::string& name, spdlog::sink_ptr destination) {
   ::pthread_setname_np(writer.native_handle(), "sf-log");
   writer.detach();
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(name, sink));
+}
+
+void SetServiceLog(const std::string& name) {
+  SetServiceLog(name, std::make_shared<StandardErrorSink>());
 }
 
 }  // namespace stripeflow
