@@ -9,7 +9,10 @@ constexpr Duration kAbsenceDuration = 45s;
 
 class CrashLoopTest : public FailoverTest {
  protected:
-  CrashLoopTest() { Start(kRebuildDelay); }
+  explicit CrashLoopTest(std::uint32_t server_count = 5) {
+    config_.server_count = server_count;
+    Start(kRebuildDelay);
+  }
 
   void CrashAndRestart() {
     GetServer(1).CutPower();
@@ -68,6 +71,16 @@ TEST_F(CrashLoopTest, ServerReturnsAtOnceIfWritesNeedIt) {
   EXPECT_TRUE(WaitForReturn(15s));
 }
 
+TEST_F(CrashLoopTest, ServerReturnsIfAChecksumErrorBlocksItsRebuild) {
+  scenario_->FlipBitOfEachRecord(GetServer(2));
+  for (int round = 0; round < 3; ++round) {
+    CrashAndRestart();
+    ASSERT_TRUE(WaitForReturn(30s));
+    scenario_->RunFor(10s);
+  }
+  ExpectFileIntact();
+}
+
 TEST_F(CrashLoopTest, ReplacedDiskReturnsAtOnce) {
   ASSERT_NO_FATAL_FAILURE(EnterCrashLoop());
   GetServer(1).ReplaceDrive({});
@@ -81,6 +94,20 @@ TEST_F(CrashLoopTest, AbsencesWithLongServiceBetweenThemDoNotAddUp) {
     ASSERT_FALSE(GetShard(1).is_rebuild_due);
     ASSERT_TRUE(WaitForReturn(10s));
     scenario_->RunFor(kRebuildDelay);
+  }
+}
+
+class NarrowFileCrashLoopTest : public CrashLoopTest {
+ protected:
+  NarrowFileCrashLoopTest() : CrashLoopTest(/*server_count=*/2) {}
+};
+
+TEST_F(NarrowFileCrashLoopTest, ServerReturnsOnceItsRebuildHasStalled) {
+  for (int count = 0; count < 2; ++count) scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  for (int round = 0; round < 3; ++round) {
+    CrashAndRestart();
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 90s)));
   }
 }
 

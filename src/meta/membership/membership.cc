@@ -126,16 +126,16 @@ Task<Result<bool>> WriteDownState(Operation& operation, ServerId id, Revision le
 }  // namespace
 
 Membership::Membership(OperationRunner& runner, MarkerTracker& markers, ViewCache& views,
-                       EventLog& events, RollbackGuard& guard, GuaranteeRevoker revoker,
-                       Duration rebuild_delay)
+                       EventLog& events, RollbackGuard& guard, Network& network,
+                       const Credentials& credentials, Duration rebuild_delay)
     : runner_(runner),
       markers_(markers),
       views_(views),
       events_(events),
       guard_(guard),
-      revoker_(revoker),
+      revoker_(runner, network, credentials),
       rebuild_timer_(runner.loop(), rebuild_delay),
-      crash_loops_(runner.loop(), rebuild_delay),
+      crash_loops_(runner.loop(), network, credentials, rebuild_delay),
       tracker_(runner.loop(), views.settings().GetLeaseDuration()) {}
 
 Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
@@ -151,8 +151,9 @@ Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
 // A process that has outlived its failover has delays of its own, and a new disk is a repair.
 Task<Status> Membership::CheckMayReturn(Operation& operation, const RegisterRequest& request) {
   const ServerId id = request.server;
-  if (request.is_returning || !crash_loops_.DelaysReturn(views_.cached_view(), id))
-    co_return Status();
+  if (request.is_returning) co_return Status();
+  const bool is_delayed = co_await crash_loops_.CheckReturnIsDelayed(views_.cached_view(), id);
+  if (!is_delayed) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(const auto server,
                          co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
   if (server.value.disk_id != request.disk_id) co_return Status();

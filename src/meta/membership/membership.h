@@ -18,7 +18,8 @@ class Membership {
  public:
   // The writes of `runner` must pass through `markers`.
   Membership(OperationRunner& runner, MarkerTracker& markers, ViewCache& views, EventLog& events,
-             RollbackGuard& guard, GuaranteeRevoker revoker, Duration rebuild_delay);
+             RollbackGuard& guard, Network& network, const Credentials& credentials,
+             Duration rebuild_delay);
 
   Task<Result<RegisterReply>> Register(RegisterRequest request);
   // `connection_id` identifies the connection on which the request arrived.
