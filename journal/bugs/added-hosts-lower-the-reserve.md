@@ -12,6 +12,10 @@ Its limit therefore rises only as they are deleted or rebalanced, and never fall
 
 `cluster status` and `doctor` go through the files by id, and compare what those up to each id need with the room in the union of their server sets. They also report the files with too few failure domains, from the same listing.
 
+**A second fix.** A model-run test then found that a full cluster gained nothing from added hosts. The old servers stayed full, so writes got `ENOSPC`, and `rebalance` moved 0 of 47 files, with one added host and with four.
+Clients now get up to 1/32 of each old disk, which is the margin of that reserve. It counts against what the server may borrow.
+A file whose share of a full server is above half of that still cannot be moved until something is deleted. Release 0.5.0 gave more room only where the addition raised the limit by over 1/32, as in small clusters.
+
 **Rejected without building.** A weight by the lowest used space since the addition, as for a division into pools, would outlast a rebalance.
 Inferring the earlier cluster from the layouts alone would survive a restart, but cannot tell an old file from a narrow one.
 
@@ -20,5 +24,5 @@ The status lists up to 16,384 files, and beside a server that is over half full,
 
 **Open.** A server that restarts forgets the additions, and one that was nearly empty ignores them. The status then still warns. It examines one old server of each pool, and no later files.
 
-**Tests.** `RebuildReserveTest.OldServerIsRebuiltAfterNewFilesHaveFilledTheGrownCluster`, `LargerReserveEndsWithTheFilesFromBeforeAnAddition`, `AddedServersAreNoRoomForTheRebuildOfOlderFiles`
+**Tests.** `RebuildReserveTest.OldServerIsRebuiltAfterNewFilesHaveFilledTheGrownCluster`, `LargerReserveEndsWithTheFilesFromBeforeAnAddition`, `AddedServersAreNoRoomForTheRebuildOfOlderFiles`, `FullClusterIsRebalancedAfterAnAddition`
 and `StatusNamesFilesWithTooFewDomainsUntilARebalance`. `KnownRebuildReserveIssueTest` is the expected failure.

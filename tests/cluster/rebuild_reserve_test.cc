@@ -58,6 +58,19 @@ TEST(RebuildReserveTest, AddedServersAreNoRoomForTheRebuildOfOlderFiles) {
   EXPECT_THAT(GetProblems(cluster), Not(HasSubstr("its oldest files")));
 }
 
+TEST(RebuildReserveTest, FullClusterIsRebalancedAfterAnAddition) {
+  const TestCluster cluster({"--servers", "4", "--capacity", "128MiB", "--rebuild-reserve", "on"});
+  for (int index = 0; RunBench(cluster, "write", std::to_string(index), 4 * kMiB) == 0; ++index)
+    ASSERT_LT(index, 128);
+  cluster.Up({"--servers", "5"});
+  cluster.WaitUntilHealthy();
+  // The old servers raise their limits once they have measured their files.
+  ASSERT_TRUE(
+      WaitUntil([&] { return GetSpace(cluster)["servers"][0]["available_bytes"] > 2 * kMiB; }));
+  EXPECT_EQ(cluster.Run({"rebalance"}).exit_status, 0);
+  EXPECT_EQ(RunBench(cluster, "write", "new", 16 * kMiB), 0);
+}
+
 TEST(RebuildReserveTest, StatusNamesFilesWithTooFewDomainsUntilARebalance) {
   const TestCluster cluster({"--servers", "2"});
   ASSERT_EQ(RunBench(cluster, "write", "first", kMiB), 0);

@@ -242,7 +242,9 @@ TEST_F(RebuildReserveTest, LargerReserveEndsWithTheFilesFromBeforeAnAddition) {
     ASSERT_TRUE(scenario_->RunUntilHealthy());
     scenario_->RunFor(5s);
   }
-  EXPECT_NEAR(get_capacity(0), initial_capacity, initial_capacity / 20);
+  const std::uint64_t rebalance_size =
+      (get_capacity(0) + GetServer(0).GetStatus().space.reserved_bytes) / 32;
+  EXPECT_NEAR(get_capacity(0), initial_capacity + rebalance_size, initial_capacity / 40);
   RemoveFiles(files_.size());
   EXPECT_EQ(get_capacity(0), get_capacity(5));
 }

@@ -12,6 +12,9 @@ constexpr std::size_t kMaxWatchedCount = 64;
 // Of the capacity. The peers can still fill the room that an excess has borrowed, so it is at most
 // the margin that the reserve leaves after a rebuild.
 constexpr double kMaxExcessFraction = 1.0 / 32;
+// Clients get the same margin of the older files' reserve, so that a full cluster has room for the
+// copies of a rebalance. It counts as borrowed.
+constexpr double kMaxRebalanceFraction = 1.0 / 32;
 
 ClusterView RestrictView(ClusterView view, const Function<bool(const ServerInfo&)>& is_kept) {
   std::erase_if(view.servers, [&](const ServerInfo& server) { return !is_kept(server); });
@@ -57,7 +60,10 @@ void ReserveKeeper::UpdateLimit() {
     fraction += (linked_fraction - fraction) *
                 std::min(spanning_bytes_ / GetCapacity(space) / linked_fraction, 1.0);
   }
-  fraction = AddReserveOfOldFiles(fraction, linked_view_ ? *linked_view_ : view, space);
+  const double old_fraction =
+      AddReserveOfOldFiles(fraction, linked_view_ ? *linked_view_ : view, space);
+  const double rebalance_fraction = std::min(fraction - old_fraction, kMaxRebalanceFraction);
+  fraction = old_fraction + rebalance_fraction;
   if (old_files_.is_listing_due()) fraction = std::min(fraction, client_fraction_);
   // The copies of a shard that has returned stay until the end of its repair.
   const bool has_copies = std::ranges::any_of(view.servers, [this](const ServerInfo& server) {
@@ -65,7 +71,8 @@ void ReserveKeeper::UpdateLimit() {
   });
   client_fraction_ = has_copies ? std::max(client_fraction_, fraction) : fraction;
   UpdateLags(view, space);
-  borrowed_fraction_ = ComputeBorrowedFraction(view, GetCapacity(space));
+  borrowed_fraction_ =
+      std::max(ComputeBorrowedFraction(view, GetCapacity(space)) - rebalance_fraction, 0.0);
   context_.store.SetClientFraction(client_fraction_, borrowed_fraction_);
 }
 
