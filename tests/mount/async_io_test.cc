@@ -6,7 +6,9 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include <filesystem>
 #include <future>
+#include <list>
 #include <thread>
 
 #include "base/scope_exit.h"
@@ -14,6 +16,7 @@
 #include "fuse/inodes/inflated_size.h"
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
+#include "mount/support/mapped_file_fixture.h"
 #include "mount/support/mount_fixture.h"
 
 namespace stripeflow::test {
@@ -134,6 +137,39 @@ TEST_P(AsyncIoTest, AWriterWithAFileSizeLimitOverwritesTheStartOfItsLastWrite) {
   });
   EXPECT_EQ(writer.Wait(), 0);
 }
+
+class MappedAsyncIoTest : public AsyncIoTest {};
+
+TEST_P(MappedAsyncIoTest, StalledWritesToStoredPagesShareTheMountsThreads) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
+  constexpr int kQueueCount = 20;
+  constexpr int kCallCount = 50;
+  const FileDescriptor file = OpenFile(GetPath("file"), kFlags);
+  WriteAt(file, 0, std::string(2048, '-'));
+  SharedMapping mapping(OpenFile(GetPath("file")), 3, PROT_READ | PROT_WRITE);
+  mapping.Store(0, "new");
+  const std::string task_path = fmt::format("/proc/{}/task", first_mount().pid());
+  const auto count_threads = [&] {
+    return std::ranges::distance(std::filesystem::directory_iterator(task_path));
+  };
+  const auto initial_count = count_threads();
+  const ProcessName home = FindHome("file", 0);
+  cluster().Pause(home);
+  std::list<CallQueue> queues;
+  off_t offset = 3;
+  while (queues.size() < kQueueCount) {
+    CallQueue& queue = queues.emplace_back(GetParam());
+    for (int index = 0; index < kCallCount; ++index) queue.SubmitWrite(file, offset++, "x"sv);
+  }
+  EXPECT_FALSE(WaitUntil([&] { return count_threads() > initial_count + 500; }, 2s));
+  cluster().Resume(home);
+  for (CallQueue& queue : queues) {
+    for (int index = 0; index < kCallCount; ++index) ASSERT_EQ(queue.WaitForResult(), 1);
+  }
+  EXPECT_EQ(ReadAt(file, 0, offset), "new" + std::string(offset - 3, 'x'));
+}
+
+INSTANTIATE_TEST_SUITE_P(Libaio, MappedAsyncIoTest, ::testing::Values(IoInterface::kLibaio));
 
 // Each truncate to a smaller size takes one step of the inflation.
 TEST_P(AsyncIoTest, AnOverwriteAndAnAppendWorkAfterAnyNumberOfTruncates) {

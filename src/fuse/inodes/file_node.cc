@@ -13,6 +13,8 @@
 namespace stripeflow::mount {
 namespace {
 
+constexpr std::size_t kMaxWriteBackThreadCount = 128;
+
 // How long a size query waits for another one.
 constexpr Duration kMaxQueryDelay = 250ms;
 // A watch expires after 2 s. The rest is for the first poll.
@@ -36,6 +38,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       last_info_(info),
       permissions_(Permissions::FromFile(info)),
       attribute_mutex_(link.loop(), 1),
+      write_back_permits_(link.loop(), kMaxWriteBackThreadCount),
       query_ended_(link.loop()) {
   file->mode_tracker = std::make_shared<client::ModeTracker>();
   file->clock->ObserveRecord(info);
@@ -125,6 +128,12 @@ Task<> FileNode::InflateForUnknownSize() {
 Task<> FileNode::InflateForLostWatch() {
   if (backing.NeedsSizeUpdates()) co_await backing.kernel_size().InflateForLostWatch();
   co_await kernel_size.InflateForLostWatch();
+}
+
+Task<> FileNode::WriteBackStoresForTransfer(Extent extent) {
+  if (!MayHaveStores()) co_return;
+  const Semaphore::Permit permit = co_await write_back_permits_.Acquire();
+  co_await WriteBackStores(extent);
 }
 
 Task<> FileNode::WriteBackStores(Extent extent) {

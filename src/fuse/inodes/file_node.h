@@ -106,6 +106,8 @@ class FileNode {
   bool MayHaveStores() const { return !page_copies.is_empty(); }
   // See BackingFile::WriteBack.
   Task<> WriteBackStores(Extent extent);
+  // The same for a read or write. Each takes a thread, and with async I/O there can be thousands.
+  Task<> WriteBackStoresForTransfer(Extent extent);
   void RecordStoreFailure(const Status& status) {
     store_failure = std::make_shared<Status>(status);
   }
@@ -213,6 +215,7 @@ class FileNode {
   TimePoint last_write_time_ = TimePoint::min();
   std::int64_t last_write_unix_time_ns_ = 0;
   Semaphore attribute_mutex_;
+  Semaphore write_back_permits_;
   Condition query_ended_;
 };
 
