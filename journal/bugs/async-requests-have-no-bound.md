@@ -9,7 +9,10 @@ The mount cannot stop reading requests instead, since it waits for some of its o
 
 **Cost.** Once that many requests wait for one silent server, other asynchronous calls and read-ahead wait too, until its failover.
 
-**Test.** `AsyncIoTest.TheKernelAdmitsOnlyTheRequestsThatFitInMemory` reads the kernel's limit. No test fills it.
+**Test.** `BackgroundLimitTest`.
+
+**A deadlock at the limit.** A request that inspects its caller waited until that had queued its whole call, while the caller waited for the limit. A model-run test showed it with a limit of 384.
+The inspection now ends there with "unknown", for which the mount already has safe rules.
 
 **Threads.** A second model-run test sent tens of thousands of libaio calls to a mapped file beside a paused server. Each call started a thread for the write-back of its pages, and the mount crashed with 21,596 threads, whose waits then kept it from exiting.
 A file's reads and writes now share 128 such threads (`MappedAsyncIoTest`). The crash itself was not traced, and that load was not repeated at its full size. Many mapped files, or the inspection of a reader's mappings, can still take many threads.

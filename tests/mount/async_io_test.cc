@@ -11,7 +11,6 @@
 #include <list>
 #include <thread>
 
-#include "base/scope_exit.h"
 #include "base/text_file.h"
 #include "fuse/inodes/inflated_size.h"
 #include "mount/support/asynchronous_io.h"
@@ -61,16 +60,42 @@ class AsyncIoTest : public MountFixture, public ::testing::WithParamInterface<Io
   }
 };
 
-TEST_P(AsyncIoTest, TheKernelAdmitsOnlyTheRequestsThatFitInMemory) {
-  const TemporaryDirectory control;
-  ASSERT_EQ(GetErrno(::mount("none", control.path().c_str(), "fusectl", 0, nullptr)), 0);
-  const ScopeExit unmount([&] { ::umount2(control.path().c_str(), MNT_DETACH); });
-  const std::string path =
-      control.GetPath(fmt::format("{}/max_background", minor(GetAttributes(GetPath(".")).st_dev)));
+class BackgroundLimitTest : public AsyncIoTest {
+ protected:
+  void SetUp() override {
+    AsyncIoTest::SetUp();
+    if (IsSkipped()) return;
+    ASSERT_EQ(GetErrno(::mount("none", control_.path().c_str(), "fusectl", 0, nullptr)), 0);
+    limit_path_ = control_.GetPath(
+        fmt::format("{}/max_background", minor(GetAttributes(GetPath(".")).st_dev)));
+  }
+  void TearDown() override { ::umount2(control_.path().c_str(), MNT_DETACH); }
+
+  TemporaryDirectory control_;
+  std::string limit_path_;
+};
+
+TEST_P(BackgroundLimitTest, TheKernelAdmitsOnlyTheRequestsThatFitInMemory) {
   // The largest request has at least 1 MiB.
-  EXPECT_LE(std::stoull(GetValue(ReadTextFile(path))) * kMiB,
+  EXPECT_LE(std::stoull(GetValue(ReadTextFile(limit_path_))) * kMiB,
             static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize() / 4);
 }
+
+TEST_P(BackgroundLimitTest, AnAppendWithMoreRequestsThanTheLimitIsWhole) {
+  ASSERT_EQ(::write(OpenFile(limit_path_, O_WRONLY).get(), "2", 1), 1);
+  const std::string text = GenerateText(70 * kMiB, 1);
+  WriteWholeFile(GetSecondPath("file"), "start");
+  ChildProcess writer([&] {
+    const FileDescriptor file = OpenFile(GetPath("file"), kFlags | O_APPEND);
+    CallQueue queue(GetParam());
+    queue.SubmitWrite(file, 0, text);
+    return queue.WaitForResult() == std::ssize(text) ? 0 : 1;
+  });
+  ASSERT_EQ(writer.Wait(), 0);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == "start" + text);
+}
+
+INSTANTIATE_TEST_SUITE_P(Libaio, BackgroundLimitTest, ::testing::Values(IoInterface::kLibaio));
 
 TEST_P(AsyncIoTest, APausedServerDelaysOnlyItsOwnCalls) {
   const FileDescriptor file = OpenFile(GetPath("file"), kFlags);

@@ -33,7 +33,9 @@ std::optional<TransferWait> ClassifyStack(std::string_view stack) {
   if (has_text(innermost, "request_wait_answer") && has_text(stack, "fuse_direct_io")) {
     return has_text(stack, "write_iter") ? TransferWait::kWriteRequest : TransferWait::kReadRequest;
   }
-  // It may wait for a page of the buffer, or for the limit of background requests.
+  // At the limit of background requests, it waits for this one, so the rest of its call is unknown.
+  if (has_text(innermost, "fuse_get_req")) return TransferWait::kNone;
+  // It may wait for a page of the buffer.
   if (has_text(stack, "fuse_direct_IO") && has_text(stack, "fuse_direct_io")) return std::nullopt;
   return TransferWait::kNone;
 }
