@@ -17,6 +17,8 @@
 So the release of an orphan now waits until the inode is gone, and an open meanwhile takes the orphan back. The last row is released at once, like a file that another host removes.
 
 **Cost, counted.** One to three notifications for each deleted file, and three more every 250 ms while a descriptor remains. A quota's exact count on that mount can wait for the first second of that.
-If the kernel's link count were wrong, an inotify watch would delay the deletion until its own end. No test has shown that.
 
-**Test.** `OrphanTest.LivesUntilTheCloseOfADescriptorWithoutAHandle` and `IsDeletedDespiteAnInotifyWatch`. On older kernels, `tests/known_issues/path_descriptor_of_unlinked_file_is_stale.py` expects the failure.
+**Second fix.** While the kernel's link count is not 0, an inotify watch keeps the inode, and so the file. A model-run test of the first fix showed that for 20 of 20 files that were truncated after their unlink.
+The mount had answered its own barrier with a record from before the unlink. Its replies to itself now have no link either.
+
+**Test.** `OrphanTest.LivesUntilTheCloseOfADescriptorWithoutAHandle` and `IsDeletedDespiteAnInotifyWatch*`. On older kernels, `tests/known_issues/path_descriptor_of_unlinked_file_is_stale.py` expects the failure.

@@ -80,6 +80,22 @@ TEST_F(OrphanTest, IsDeletedDespiteAnInotifyWatch) {
   }
 }
 
+// The mount's own requests after the truncate must not give the kernel's inode a link again.
+TEST_F(OrphanTest, IsDeletedDespiteAnInotifyWatchAndAChangeOfItsSize) {
+  const FileDescriptor watches(::inotify_init1(IN_CLOEXEC));
+  for (const std::string name : {"first", "second", "third"}) {
+    WriteWholeFile(GetPath(name), std::string(10'000, '-'));
+    remote_ = OpenFile(GetSecondPath(name), O_RDONLY | O_CLOEXEC);
+    ASSERT_GE(::inotify_add_watch(watches.get(), GetPath(name).c_str(), IN_MODIFY), 0);
+    file_ = OpenFile(GetPath(name), O_WRONLY | O_APPEND | O_CLOEXEC);
+    ASSERT_EQ(::write(file_.get(), "x", 1), 1);
+    ASSERT_EQ(::unlink(GetPath(name).c_str()), 0);
+    ASSERT_EQ(::ftruncate(file_.get(), 5000), 0);
+    file_ = FileDescriptor();
+    ASSERT_TRUE(WaitUntil([&] { return IsDeleted(); })) << name;
+  }
+}
+
 TEST_F(OrphanTest, IsDeletedByAnotherMountOfTheHostOnceItsMountHasDied) {
   first_mount().Kill();
   EXPECT_TRUE(WaitUntil([&] { return IsDeleted(); }));

@@ -32,10 +32,18 @@ Result<std::shared_ptr<FileNode>> FindNode(Shard& shard, FileId id) {
   return MakeError(ENOENT, "file={} is not in use", id);
 }
 
+// The record may predate the unlink. With a link, an inotify watch would keep the kernel's inode,
+// and so the orphan.
+FileInfo GetKnownInfo(const FileNode& node) {
+  FileInfo info = node.last_info();
+  if (node.is_unlinked) info.parent = 0;
+  return info;
+}
+
 fuse_entry_param MakeFileEntry(Shard& shard, FileNode& node) {
   const std::uint64_t size = node.kernel_size.size();
   node.kernel_size.PrepareAttributeReply(size);
-  FileInfo info = node.last_info();
+  FileInfo info = GetKnownInfo(node);
   if (shard.mount().removals().MayDecrementLinkCount(info, /*thread_id=*/0))
     ++info.other_link_count;
   return MakeEntry(info, size);
@@ -95,7 +103,7 @@ Task<Status> GetHiddenAttributes(Shard& shard, Request& request, FileId id) {
 Task<Status> FinishBarrier(Shard& shard, Request& request, FileId id) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, FindNode(shard, id));
   const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(std::nullopt);
-  const fuse_entry_param entry = MakeEntry(node->last_info(), size);
+  const fuse_entry_param entry = MakeEntry(GetKnownInfo(*node), size);
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
   co_return Status();
 }
