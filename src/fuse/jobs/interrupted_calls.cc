@@ -20,6 +20,15 @@ bool IsEqualRequest(const InterruptedCall& earlier, pid_t thread_id, const IoCal
          earlier.call.offset == call.offset;
 }
 
+// Whether `call` may store something that its thread has computed without the result of `earlier`.
+// An equal request after that is a new call, as in the next step of a loop.
+bool MayUseMissingResult(const InterruptedCall& earlier, pid_t thread_id, const IoCall& call) {
+  const std::string_view earlier_name = earlier.call.name;
+  const std::string_view name = call.name;
+  return earlier.thread_id == thread_id && earlier_name != "write" && earlier_name != "fsync" &&
+         (name == "write" || name == "copy" || name == "rename");
+}
+
 // The kernel returns a short count if it is not the call's first request, so the repetition may
 // begin at `request_offset`.
 std::optional<CallArguments> FindTransferEnd(const SystemCallInfo& info,
@@ -72,7 +81,8 @@ bool InterruptedCalls::HasEqualRequest(pid_t thread_id, const IoCall& call) {
   bool has_request = false;
   std::erase_if(calls_, [&](const std::weak_ptr<InterruptedCall>& reference) {
     const std::shared_ptr<InterruptedCall> earlier = reference.lock();
-    if (!earlier || earlier->is_repeated) return true;
+    if (!earlier || earlier->is_repeated || MayUseMissingResult(*earlier, thread_id, call))
+      return true;
     has_request |= IsEqualRequest(*earlier, thread_id, call);
     return false;
   });

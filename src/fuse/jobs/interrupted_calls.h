@@ -41,7 +41,8 @@ struct InterruptedCall {
 class InterruptedCalls {
  public:
   void Add(const std::shared_ptr<InterruptedCall>& call);
-  // Whether the request of `thread_id` for `call` equals an interrupted one.
+  // Whether the request of `thread_id` for `call` equals an interrupted one. It also drops the
+  // calls that the thread can no longer repeat, which then fail their jobs.
   bool HasEqualRequest(pid_t thread_id, const IoCall& call);
   // For kAnnounceRepetitionIoctl.
   void ExpectRepetition(pid_t thread_id, std::uint64_t handle_id);
