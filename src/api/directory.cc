@@ -29,6 +29,13 @@ Task<Result<std::int64_t>> LoadFileTimes(IoThread& thread, EngineFilePtr file,
   co_return thread.engine().IssueFileTime(file);
 }
 
+// The same, once no earlier mapped store can replace a modification time that is set at the result.
+Task<Result<std::int64_t>> PrepareTimeUpdate(IoThread& thread, EngineFilePtr file,
+                                             const FileInfo& info) {
+  co_await thread.engine().RequestWriteBack(file);
+  co_return co_await LoadFileTimes(thread, file, info);
+}
+
 // `found` is the reply that `handle` is from, if there is one.
 Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write,
                       const CreateReply* found = nullptr) {
@@ -237,7 +244,7 @@ Status Directory::SetAttributes(std::string_view path, const AttributeUpdate& up
     if (update.modification_time_ns && file.type == FileType::kRegular) {
       SF_ASSIGN_OR_RETURN(const EngineFilePtr opened,
                           ClientEngine::OpenFile({file.id, file.layout}));
-      const auto load = [&](IoThread& thread) { return LoadFileTimes(thread, opened, file); };
+      const auto load = [&](IoThread& thread) { return PrepareTimeUpdate(thread, opened, file); };
       SF_ASSIGN_OR_RETURN(request.call_time_ns, state_->Run<Result<std::int64_t>>(load));
     }
     const auto set = [&](IoThread& thread) {

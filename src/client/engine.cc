@@ -184,6 +184,12 @@ Task<> ClientEngine::LoadWriteTime(EngineFilePtr file) {
   std::ignore = co_await GetSize(std::move(file), deadline);
 }
 
+Task<> ClientEngine::RequestWriteBack(EngineFilePtr file) {
+  const TimePoint deadline = context_->meta.loop().Now() + 2 * kNoticeTimeout;
+  Call call(*context_, std::move(file), "write-back request", deadline);
+  std::ignore = co_await call.Run(client::RunRequestWriteBack(call));
+}
+
 std::int64_t ClientEngine::IssueFileTime(const EngineFilePtr& file) const {
   return file->clock->IssueTime(context_->meta.clock(), context_->meta.loop().Now());
 }

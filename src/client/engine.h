@@ -186,6 +186,9 @@ class ClientEngine {
   Task<Result<LeasedSize>> LeaseSize(EngineFilePtr file, TimePoint deadline);
   // Lets the FileClock of `file` observe the write times of the servers that answer promptly.
   Task<> LoadWriteTime(EngineFilePtr file);
+  // Makes other mounts write back their mapped stores to `file`, which would otherwise replace a
+  // modification time that is set next. It waits for each mount for at most kNoticeTimeout.
+  Task<> RequestWriteBack(EngineFilePtr file);
   std::int64_t IssueFileTime(const EngineFilePtr& file) const;
   // GetSize, which also has the handler called once for the next change of the size. The watch
   // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.

@@ -18,6 +18,10 @@ namespace stripeflow {
 // A writer waits this long for a silent watcher, which then has no watch until it runs again.
 inline constexpr Duration kNoticeTimeout = 1s;
 
+// As the size of an AnnounceTruncateRequest, and the offset in its notices, this stands for no
+// truncate: the page watchers only write their stores back. Release 0.5.0 drops no page for it.
+inline constexpr std::uint64_t kWriteBackOnlySize = kMaxFileSize + 1;
+
 // Ordered by time: between two truncates, a file only grows.
 struct SizeVersion {
   bool IsAfter(const SizeVersion& other) const {

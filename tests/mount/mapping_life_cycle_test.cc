@@ -195,6 +195,20 @@ TEST_F(MappedFileTest, AWriteBackKeepsAModificationTimeThatWasSetAfterTheStore) 
   EXPECT_GT(GetAttributes(GetSecondPath("file")).st_mtime, 1000);
 }
 
+TEST_F(MappedFileTest, AWriteBackKeepsAModificationTimeThatAnotherHostHasSetAfterTheStore) {
+  WriteAt(file_, 0, "old");
+  SharedMapping mapping(file_, 3, kReadWrite);
+  mapping.Store(0, "new");
+  const timespec times[] = {{1000, 0}, {1000, 0}};
+  ASSERT_EQ(::futimens(other_.get(), times), 0);
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_EQ(GetAttributes(GetSecondPath("file")).st_mtime, 1000);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "new");
+  mapping.Store(0, "end");
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_GT(GetAttributes(GetSecondPath("file")).st_mtime, 1000);
+}
+
 TEST_F(MappedFileTest, AnUnlockOrDowngradePublishesStores) {
   WriteAt(file_, 0, "a");
   const std::array<const FileDescriptor*, 2> files = {&file_, &other_};

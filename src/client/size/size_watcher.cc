@@ -15,6 +15,13 @@ Task<Status> AnnounceTruncateTo(Call& call, ServerId server, AnnounceTruncateReq
   co_return reply.status();
 }
 
+// A watcher may have missed as many servers as its size query.
+std::vector<ServerId> ListAnnouncementServers(const Call& call) {
+  const std::vector<ServerId>& servers = call.layout().servers;
+  const std::size_t count = call.servers().GetSettings().parity_count + 1U;
+  return {servers.begin(), servers.begin() + std::min(count, servers.size())};
+}
+
 }  // namespace
 
 void SizeWatcher::SetHandler(SizeChangeHandler handler) {
@@ -67,13 +74,26 @@ Task<> SizeWatcher::Stream::HandleNotice(SizeNotice notice) {
 
 Task<Status> AnnounceTruncate(Call& call, Revision revision, std::uint64_t size) {
   TaskGroup announcements(call.loop());
-  const std::vector<ServerId>& servers = call.layout().servers;
-  // A watcher may have missed as many servers as its size query.
-  const std::size_t count = call.servers().GetSettings().parity_count + 1U;
-  for (std::size_t index = 0; index < std::min(count, servers.size()); ++index) {
-    announcements.Spawn(AnnounceTruncateTo(call, servers[index], {call.file(), revision, size}));
-  }
+  for (const ServerId server : ListAnnouncementServers(call))
+    announcements.Spawn(AnnounceTruncateTo(call, server, {call.file(), revision, size}));
   co_return co_await announcements.Wait();
+}
+
+// One reply suffices, since a mount writes its stores back if any server of the file is silent.
+Task<Status> RunRequestWriteBack(Call& call) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const AnnounceTruncateRequest request{.file = call.file(), .size = kWriteBackOnlySize};
+  const std::vector<ServerId> servers = ListAnnouncementServers(call);
+  const Promise<Status> result(call.loop());
+  std::size_t pending_count = servers.size();
+  TaskScope requests;
+  for (const ServerId server : servers) {
+    requests.Spawn(CallServer(call, server, "write-back", request, RetryPolicy::kOnlyBusy),
+                   [&](const Result<EmptyReply>& reply) {
+                     if (--pending_count == 0 || reply.ok()) result.Set(reply.status());
+                   });
+  }
+  co_return co_await result.Wait();
 }
 
 }  // namespace stripeflow::client

@@ -54,5 +54,7 @@ class SizeWatcher {
 
 // Returns once the file's watchers have handled the truncate of `revision`.
 Task<Status> AnnounceTruncate(Call& call, Revision revision, std::uint64_t size);
+// See ClientEngine::RequestWriteBack.
+Task<Status> RunRequestWriteBack(Call& call);
 
 }  // namespace stripeflow::client

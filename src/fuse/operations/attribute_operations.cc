@@ -220,6 +220,8 @@ Task<Result<FileInfo>> ApplyUpdate(Shard& shard, const Request& request,
   if (!update.mode && !update.access_time_ns && !update.modification_time_ns)
     co_return co_await ApplyChown(shard, request, update);
   const std::shared_ptr<FileNode> node = shard.files().Find(update.file);
+  if (node && update.modification_time_ns)
+    co_await shard.link().engine().RequestWriteBack(node->file);
   if (node) co_return co_await node->SetAttributes(request.caller(), update);
   co_return co_await shard.link().SetAttributes(request.caller(), update, std::nullopt);
 }

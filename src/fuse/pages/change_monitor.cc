@@ -8,6 +8,7 @@
 #include "fuse/mount.h"
 #include "fuse/run_on_shard.h"
 #include "protocol/migration_messages.h"
+#include "protocol/size_watch_messages.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -79,6 +80,10 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
   ++node->watch.notice_count;
   const ScopeExit end_notice([&] { --node->watch.notice_count; });
   write_back_may_end_.NotifyAll();
+  if (pages && pages->size == 0 && pages->offset == kWriteBackOnlySize) {
+    co_await node->WriteBackStores({});
+    co_return co_await node->mapped_pages.SecureStores();
+  }
   // After a truncate, the size comes first, so that no page past it is written back.
   if (!pages || pages->size == 0) {
     node->RecordSizeNotice();

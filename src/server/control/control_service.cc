@@ -184,6 +184,11 @@ Task<Result<WriteAck>> ControlService::CommitMarks(CommitRequest& request,
 
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
                                                           std::uint64_t session_id) {
+  if (request.size == kWriteBackOnlySize) {
+    context_.size_watches.SendPageNotices(request.file, {.offset = request.size}, session_id);
+    co_await context_.size_watches.WaitForWatchers(request.file, session_id, TimePoint::max());
+    co_return EmptyReply();
+  }
   SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.revision));
   context_.size_watches.RecordAnnouncement(request.file, request.revision);
   // After a restore of etcd, only the disks have the truncate, and without parity none is scanned.
