@@ -39,7 +39,16 @@ an older entry has exactly that file offset and size, or while its descriptor is
   So these writes get `EIO`. They took 30 ms each before, which the table below shows.
 
 `tests/known_issues/io_uring_write_passes_as_older_entry.py` shows the first case: three acknowledged writes left only the last. Its requests, and all that `/proc` shows, equal those of a program
-that rewrites offset 0 with linked entries. So a refusal would fail each program that links the write of its first block to other calls, to protect one that loses the same data on ext4. That was not built.
+that rewrites offset 0 with linked entries. [Two refusals](../experiments/mount_answers/refuse_unproven_ring_writes.patch) were built, with the proof of `io_submit_sqes` for writes too. Both stop that loss, and both fail correct programs:
+
+| `EIO` for | The three writes at offset -1 | A copy of three blocks, each a read linked to its write | Three commits, each a write linked to one of the header at offset 0 |
+|---|---|---|---|
+| None | Only the last remains. | Succeeds | All succeed. |
+| Each write at the file offset without a proof | All fail. | The first block fails. | All fail. |
+| The second such write at one offset | The first succeeds. | Succeeds | Only the first succeeds. |
+
+Unlinked rewrites of offset 0 succeeded with each. Neither was kept: they would fail these ordinary uses of links every time, to protect a program that loses the same data on ext4.
+A linked call of a thread that the mount cannot see was not tested. Its request equals that of `pwrite`, so the only refusal is that of all writes from other PID namespaces.
 
 Tests: `GuardedRingTest.AnOlderEntryAdmitsNoCallWithoutODirect`, and `DirectRingTest.AWriteAtTheFileOffsetFailsIfAWorkerStartsItAfterALink` for a write that no poll precedes, which the guard had not seen at all.
 
