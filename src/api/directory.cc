@@ -36,6 +36,13 @@ Task<Result<std::int64_t>> PrepareTimeUpdate(IoThread& thread, EngineFilePtr fil
   co_return co_await LoadFileTimes(thread, file, info);
 }
 
+Task<Status> AnnounceUpdate(IoThread& thread, const SetAttributesRequest& request,
+                            const FileInfo& updated, TimePoint deadline) {
+  if (request.uid) co_await thread.engine().AnnounceOwner(updated);
+  if (!request.mode && !request.gid) co_return Status();
+  co_return co_await thread.engine().AnnounceMode(updated, deadline);
+}
+
 // `found` is the reply that `handle` is from, if there is one.
 Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write,
                       const CreateReply* found = nullptr) {
@@ -252,9 +259,9 @@ Status Directory::SetAttributes(std::string_view path, const AttributeUpdate& up
     };
     const Result<FileInfo> updated = state_->Run<Result<FileInfo>>(set);
     Status status = updated.status();
-    if (updated.ok() && (update.mode || update.gid)) {
+    if (updated.ok() && (update.mode || update.uid || update.gid)) {
       status = state_->Run<Status>([&](IoThread& thread) {
-        return thread.engine().AnnounceMode(*updated, state_->GetDeadline());
+        return AnnounceUpdate(thread, request, *updated, state_->GetDeadline());
       });
     }
     if (!IsNewlyDeleted(status, file.id, deleted_id)) return status;

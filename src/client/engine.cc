@@ -185,9 +185,13 @@ Task<> ClientEngine::LoadWriteTime(EngineFilePtr file) {
 }
 
 Task<> ClientEngine::RequestWriteBack(EngineFilePtr file) {
-  const TimePoint deadline = context_->meta.loop().Now() + 2 * kNoticeTimeout;
-  Call call(*context_, std::move(file), "write-back request", deadline);
-  std::ignore = co_await call.Run(client::RunRequestWriteBack(call));
+  return client::AnnounceAttributeChange(*context_, std::move(file), kWriteBackOnlySize);
+}
+
+Task<> ClientEngine::AnnounceOwner(FileInfo info) {
+  if (info.type != FileType::kRegular) co_return;
+  const Result<EngineFilePtr> file = OpenFile({info.id, info.layout});
+  if (file.ok()) co_await client::AnnounceAttributeChange(*context_, *file, kOwnerChangeSize);
 }
 
 std::int64_t ClientEngine::IssueFileTime(const EngineFilePtr& file) const {

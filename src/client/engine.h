@@ -189,6 +189,8 @@ class ClientEngine {
   // Makes other mounts write back their mapped stores to `file`, which would otherwise replace a
   // modification time that is set next. It waits for each mount for at most kNoticeTimeout.
   Task<> RequestWriteBack(EngineFilePtr file);
+  // Tells the mounts that watch the file's size of its new owner, with the same timeout.
+  Task<> AnnounceOwner(FileInfo info);
   std::int64_t IssueFileTime(const EngineFilePtr& file) const;
   // GetSize, which also has the handler called once for the next change of the size. The watch
   // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.

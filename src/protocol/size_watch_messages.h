@@ -18,9 +18,12 @@ namespace stripeflow {
 // A writer waits this long for a silent watcher, which then has no watch until it runs again.
 inline constexpr Duration kNoticeTimeout = 1s;
 
-// As the size of an AnnounceTruncateRequest, and the offset in its notices, this stands for no
-// truncate: the page watchers only write their stores back. Release 0.5.0 drops no page for it.
+// As the size of an AnnounceTruncateRequest, and the offset in its notices, these two stand for a
+// change of attributes instead of a truncate. Release 0.5.0 drops no page for them.
+// The page watchers write their stores back.
 inline constexpr std::uint64_t kWriteBackOnlySize = kMaxFileSize + 1;
+// The size watchers give their kernels the file's new owner, and keep their watches.
+inline constexpr std::uint64_t kOwnerChangeSize = kMaxFileSize + 2;
 
 // Ordered by time: between two truncates, a file only grows.
 struct SizeVersion {

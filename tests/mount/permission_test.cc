@@ -226,6 +226,27 @@ TEST_F(PermissionTest, ChownAndAUsersTruncateByPathClearThePrivilegeBits) {
   EXPECT_EQ(get_mode_after([&] { return ::chown(path.c_str(), -1, kGroup); }), 06777);
 }
 
+TEST_F(PermissionTest, AnOwnerThatAnotherHostHasSetCanChangeAnOpenFile) {
+  for (const int flags : {O_RDONLY, O_RDWR, O_WRONLY | O_APPEND}) {
+    const std::string name = "file" + std::to_string(flags);
+    SCOPED_TRACE(name);
+    WriteWholeFile(GetSecondPath(name), "text");
+    const FileDescriptor file = OpenFile(GetPath(name), flags);
+    const timespec times[] = {{1000, 0}, {1000, 0}};
+    const std::function<int()> changes[] = {
+        [&] { return GetErrno(::fchmod(file.get(), 0600)); },
+        [&] { return GetErrno(::fchown(file.get(), -1, kSupplementaryGroup)); },
+        [&] { return GetErrno(::futimens(file.get(), times)); }};
+    for (const auto& change : changes) {
+      SCOPED_TRACE(&change - changes);
+      ASSERT_EQ(::chown(GetSecondPath(name).c_str(), kUser, -1), 0);
+      EXPECT_EQ(RunAsUser(change), 0);
+      ASSERT_EQ(::chown(GetSecondPath(name).c_str(), 0, -1), 0);
+      EXPECT_EQ(RunAsUser(change), EPERM);
+    }
+  }
+}
+
 TEST_F(PermissionTest, OnlyAUserOutsideItsGroupClearsTheSetGroupIdBitOfADataFile) {
   const std::string path = GetPath("file");
   const std::string second_path = GetSecondPath("file");

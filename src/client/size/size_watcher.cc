@@ -22,6 +22,23 @@ std::vector<ServerId> ListAnnouncementServers(const Call& call) {
   return {servers.begin(), servers.begin() + std::min(count, servers.size())};
 }
 
+// One reply suffices, since a mount keeps its watches at all servers that answer it.
+Task<Status> AnnounceToAnyServer(Call& call, std::uint64_t size) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const AnnounceTruncateRequest request{.file = call.file(), .size = size};
+  const std::vector<ServerId> servers = ListAnnouncementServers(call);
+  const Promise<Status> result(call.loop());
+  std::size_t pending_count = servers.size();
+  TaskScope requests;
+  for (const ServerId server : servers) {
+    requests.Spawn(CallServer(call, server, "announcement", request, RetryPolicy::kOnlyBusy),
+                   [&](const Result<EmptyReply>& reply) {
+                     if (--pending_count == 0 || reply.ok()) result.Set(reply.status());
+                   });
+  }
+  co_return co_await result.Wait();
+}
+
 }  // namespace
 
 void SizeWatcher::SetHandler(SizeChangeHandler handler) {
@@ -79,21 +96,10 @@ Task<Status> AnnounceTruncate(Call& call, Revision revision, std::uint64_t size)
   co_return co_await announcements.Wait();
 }
 
-// One reply suffices, since a mount writes its stores back if any server of the file is silent.
-Task<Status> RunRequestWriteBack(Call& call) {
-  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
-  const AnnounceTruncateRequest request{.file = call.file(), .size = kWriteBackOnlySize};
-  const std::vector<ServerId> servers = ListAnnouncementServers(call);
-  const Promise<Status> result(call.loop());
-  std::size_t pending_count = servers.size();
-  TaskScope requests;
-  for (const ServerId server : servers) {
-    requests.Spawn(CallServer(call, server, "write-back", request, RetryPolicy::kOnlyBusy),
-                   [&](const Result<EmptyReply>& reply) {
-                     if (--pending_count == 0 || reply.ok()) result.Set(reply.status());
-                   });
-  }
-  co_return co_await result.Wait();
+Task<> AnnounceAttributeChange(EngineContext& engine, EngineFilePtr file, std::uint64_t size) {
+  const TimePoint deadline = engine.servers.loop().Now() + 2 * kNoticeTimeout;
+  Call call(engine, std::move(file), "change of attributes", deadline);
+  std::ignore = co_await call.Run(AnnounceToAnyServer(call, size));
 }
 
 }  // namespace stripeflow::client

@@ -54,7 +54,7 @@ class SizeWatcher {
 
 // Returns once the file's watchers have handled the truncate of `revision`.
 Task<Status> AnnounceTruncate(Call& call, Revision revision, std::uint64_t size);
-// See ClientEngine::RequestWriteBack.
-Task<Status> RunRequestWriteBack(Call& call);
+// `size` is kWriteBackOnlySize or kOwnerChangeSize. A silent server or watcher only delays it.
+Task<> AnnounceAttributeChange(EngineContext& engine, EngineFilePtr file, std::uint64_t size);
 
 }  // namespace stripeflow::client

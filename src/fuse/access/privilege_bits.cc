@@ -58,6 +58,8 @@ Task<Result<FileInfo>> ChangeOwner(Shard& shard, const Request& request, FileInf
     update.mode = bits != 0 ? std::optional(info.mode & ~bits) : std::nullopt;
     update.expected_permission_version = info.permission_version;
     Result<FileInfo> updated = co_await shard.link().CallMeta(update);
+    if (updated.ok() && updated->uid != info.uid)
+      co_await shard.link().engine().AnnounceOwner(*updated);
     // A set-group-ID bit that remains now concerns other writers.
     if (updated.ok() && gid) {
       SF_CO_RETURN_IF_ERROR(

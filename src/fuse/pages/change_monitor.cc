@@ -44,6 +44,15 @@ Task<> DiscardPagesIfMigrated(ClusterLink& link, std::shared_ptr<FileNode> node)
   if (!reply.ok()) co_await node->pages.Discard({});
 }
 
+// For fchmod, fchown and futimens, the kernel checks the inode's owner without a request.
+Task<> UpdateKernelOwner(ClusterLink& link, std::shared_ptr<FileNode> node) {
+  if (node->open_count == 0) co_return;
+  const Result<FileInfo> info = co_await link.LookUpFile(node->id);
+  if (!info.ok()) co_return;
+  node->UpdatePermissions(*info);
+  co_await node->kernel_size.RefreshAttributes();
+}
+
 Task<> InflateInode(std::shared_ptr<FileNode> node) {
   const ScopeExit end_update([&] { node->watch.is_inflating = false; });
   co_await node->InflateForLostWatch();
@@ -72,15 +81,18 @@ void ChangeMonitor::Stop() {
 
 Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
                                        bool is_late_write, Callback extend_timeout) {
+  const bool is_owner_change = pages == Extent{.offset = kOwnerChangeSize};
   // See SizeQueryRouter.
-  if (Shard& owner = shard_.mount().GetShard(file); &owner != &shard_ && !pages)
-    co_return co_await ForwardSizeNotice(owner, file, server);
+  if (Shard& owner = shard_.mount().GetShard(file);
+      &owner != &shard_ && (!pages || is_owner_change))
+    co_return co_await ForwardSizeNotice(owner, file, server, pages);
   const std::shared_ptr<FileNode> node = files_.Find(file);
   if (!node) co_return;
+  if (is_owner_change) co_return co_await UpdateKernelOwner(link_, node);
   ++node->watch.notice_count;
   const ScopeExit end_notice([&] { --node->watch.notice_count; });
   write_back_may_end_.NotifyAll();
-  if (pages && pages->size == 0 && pages->offset == kWriteBackOnlySize) {
+  if (pages == Extent{.offset = kWriteBackOnlySize}) {
     co_await node->WriteBackStores({});
     co_return co_await node->mapped_pages.SecureStores();
   }
@@ -98,12 +110,13 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
                                           is_late_write, std::move(extend_timeout));
 }
 
-Task<> ChangeMonitor::ForwardSizeNotice(Shard& owner, FileId file, ServerId server) {
+Task<> ChangeMonitor::ForwardSizeNotice(Shard& owner, FileId file, ServerId server,
+                                        std::optional<Extent> pages) {
   Task<Status> handling =
-      RunOnShard<Status>(shard_, owner, [&owner, file, server]() -> Task<Status> {
+      RunOnShard<Status>(shard_, owner, [&owner, file, server, pages]() -> Task<Status> {
         const std::shared_ptr<FileNode> node = owner.files().Find(file);
         if (!node || !node->watch.relies_on_other_shard) co_return Status();
-        co_await owner.change_monitor().HandleSizeNotice(file, server, /*pages=*/std::nullopt,
+        co_await owner.change_monitor().HandleSizeNotice(file, server, pages,
                                                          /*is_late_write=*/false, nullptr);
         co_return Status();
       });

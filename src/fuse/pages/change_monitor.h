@@ -46,7 +46,7 @@ class ChangeMonitor {
 
   Task<> HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
                           bool is_late_write, Callback extend_timeout);
-  Task<> ForwardSizeNotice(Shard& owner, FileId file, ServerId server);
+  Task<> ForwardSizeNotice(Shard& owner, FileId file, ServerId server, std::optional<Extent> pages);
   Task<> RenewPageWatches(FileNode& node, std::vector<ServerId> servers);
   Task<> PollServer(ServerId server, NodeList nodes);
   void HandleLateServers(const std::shared_ptr<FileNode>& node,

@@ -184,8 +184,8 @@ Task<Result<WriteAck>> ControlService::CommitMarks(CommitRequest& request,
 
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
                                                           std::uint64_t session_id) {
-  if (request.size == kWriteBackOnlySize) {
-    context_.size_watches.SendPageNotices(request.file, {.offset = request.size}, session_id);
+  if (request.size == kWriteBackOnlySize || request.size == kOwnerChangeSize) {
+    context_.size_watches.SendAttributeNotices(request.file, request.size, session_id);
     co_await context_.size_watches.WaitForWatchers(request.file, session_id, TimePoint::max());
     co_return EmptyReply();
   }

@@ -64,8 +64,19 @@ bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
 
 void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id,
                                      bool is_late_write) {
-  for (auto entry = page_watches_.lower_bound({file, 0});
-       entry != page_watches_.end() && entry->first.first == file; ++entry) {
+  NotifyWatchers(page_watches_, file, range, writer_session_id, is_late_write);
+}
+
+void SizeWatchTable::SendAttributeNotices(FileId file, std::uint64_t size,
+                                          std::uint64_t writer_session_id) {
+  NotifyWatchers(size == kOwnerChangeSize ? watches_ : page_watches_, file, {.offset = size},
+                 writer_session_id, /*is_late_write=*/false);
+}
+
+void SizeWatchTable::NotifyWatchers(const WatchMap& watches, FileId file, Extent range,
+                                    std::uint64_t writer_session_id, bool is_late_write) {
+  for (auto entry = watches.lower_bound({file, 0});
+       entry != watches.end() && entry->first.first == file; ++entry) {
     const std::uint64_t session_id = entry->first.second;
     if (session_id != writer_session_id)
       SendNotice(file, session_id, entry->second, range, is_late_write);

@@ -45,6 +45,8 @@ class SizeWatchTable {
   // The same for a write that the server has found by itself. If that write is still in progress,
   // its own notices must come first, so these wait for kLateWriteDelay.
   void SchedulePageNotices(FileId file, Extent range);
+  // `size` is kWriteBackOnlySize or kOwnerChangeSize.
+  void SendAttributeNotices(FileId file, std::uint64_t size, std::uint64_t writer_session_id);
   // Call it once a truncate is applied. Its client may have failed, so the page watchers get their
   // notice anyway, unless RecordAnnouncement follows within kNoticeTimeout.
   void ExpectAnnouncement(FileId file, Revision revision, std::uint64_t size);
@@ -91,6 +93,8 @@ class SizeWatchTable {
   void AddPageWatch(const SessionPtr& session, StreamId stream_id, const WatchPages& message);
   void SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
                   std::optional<Extent> pages, bool is_late_write = false);
+  void NotifyWatchers(const WatchMap& watches, FileId file, Extent range,
+                      std::uint64_t writer_session_id, bool is_late_write);
   bool HasPageWatch(FileId file) const;
   void EndNotice(Notice& notice) const;
   // Returns the notices of `file` that `writer_session_id` must wait for.
