@@ -1,4 +1,4 @@
-"""The new owner of an open file gets EPERM from fchmod.
+"""The new owner of a file that is open only for writing gets EPERM from fchmod.
 
 Trigger: another mount changes the owner (control: the same mount).
 """
