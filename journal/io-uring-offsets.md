@@ -39,7 +39,7 @@ an older entry has exactly that file offset and size, or while its descriptor is
   So these writes get `EIO`. They took 30 ms each before, which the table below shows.
 
 `tests/known_issues/io_uring_write_passes_as_older_entry.py` shows the first case: three acknowledged writes left only the last. Its requests, and all that `/proc` shows, equal those of a program
-that rewrites offset 0 with linked entries. [Two refusals](../experiments/mount_answers/refuse_unproven_ring_writes.patch) were built, with the proof of `io_submit_sqes` for writes too. Both stop that loss, and both fail correct programs:
+that rewrites offset 0 with linked entries. Two refusals (`experiments/mount_answers/refuse_unproven_ring_writes.patch`) were built, with the proof of `io_submit_sqes` for writes too. Both stop that loss, and both fail correct programs:
 
 | `EIO` for | The three writes at offset -1 | A copy of three blocks, each a read linked to its write | Three commits, each a write linked to one of the header at offset 0 |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 
 **Cause.** Each change of an entry overwrites the directory's time key without a comparison, and two services can commit in another order than they read their clocks.
 
-**What was tried.** [Each create compared the time key](../../experiments/mount_answers/compare_directory_time.patch), and read its clock after that key. The time then went back in none of 5 runs of the test, against 1 of 5.
+**What was tried.** Each create compared the time key (`experiments/mount_answers/compare_directory_time.patch`), and read its clock after that key. The time then went back in none of 5 runs of the test, against 1 of 5.
 But the creates of one directory conflict, so one commits for each round trip to etcd, and some starve. With 32 threads on 8 mounts and two services, in two alternating runs at a load of over 100:
 
 | | Creates per second | Slowest create |

@@ -4,7 +4,7 @@
 
 **Cause.** The kernel takes the offset from its inode before the request, and [no reply can move it](../append-offsets.md). The mount restarts such a call with `ptrace`, which a traced thread does not allow.
 
-**What was tried.** [Two options](../../experiments/mount_answers/correct_append_offset.patch), with the test's 120 appends of two traced processes:
+**What was tried.** Two options (`experiments/mount_answers/correct_append_offset.patch`), with the test's 120 appends of two traced processes:
 
 | Option | Wrong offsets | Failed appends |
 |---|---|---|
