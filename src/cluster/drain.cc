@@ -126,9 +126,12 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::s
     return MakeError(EAGAIN, "it was renamed, linked or truncated, or another drain is using it");
   }
   SF_ASSIGN_OR_RETURN(FileCopy plan, PlanCopy(cluster, path, request.original));
-  // A job may list or remove the file's directory meanwhile, and its group's quota would apply.
-  SF_ASSIGN_OR_RETURN(plan.target.directory, cluster.OpenDirectory("/", kRootDirectoryId));
-  plan.target.path = MakeTemporaryName(options.temporary_tag);
+  // A job may list or remove the file's directory meanwhile, so the copy is created there only if
+  // it must inherit that directory's striping.
+  if (options.stripe_size != 0 && options.stripe_count != 0) {
+    SF_ASSIGN_OR_RETURN(plan.target.directory, cluster.OpenDirectory("/", kRootDirectoryId));
+    plan.target.path = MakeTemporaryName(options.temporary_tag);
+  }
   options.take_copy = [&](std::unique_ptr<FileAccess> copy) { request.copy = *copy->GetId(); };
   SF_RETURN_IF_ERROR(CopyFiles({plan}, options));
 

@@ -61,5 +61,22 @@ TEST(MigrationCleanupTest, TheCopyOfADrainDoesNotCountForTheGroupOfItsDirectory)
   EXPECT_EQ(GetValue(client.Stat("/project/file")).gid, kGroupId);
 }
 
+TEST(MigrationCleanupTest, AFileThatIsCopiedOntoItselfGetsTheStripingOfItsDirectory) {
+  const TestCluster cluster({"--servers", "3"});
+  const Client client = cluster.Connect();
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+  const CreateRequest creation{.path = {.path = "/run"}, .type = FileType::kDirectory};
+  const FileId directory = GetValue(monitor->CallMeta(creation, 1min)).file.id;
+  ASSERT_TRUE(IsOk(client.Open("/run/file", {.can_write = true, .creates = true})));
+  const SetAttributesRequest change{.file = directory, .striping = Striping{kMiB, 2}};
+  ASSERT_TRUE(IsOk(monitor->loop().RunTask(
+      monitor->meta().SetAttributes(change, monitor->loop().Now() + 1min))));
+
+  ASSERT_TRUE(IsOk(cluster.Run({"cp", "sf:/run/file", "sf:/run/file"})));
+  EXPECT_EQ(GetValue(client.Stat("/run/file")).stripe_size, kMiB);
+  ASSERT_TRUE(IsOk(cluster.Run({"cp", "--stripe-size", "8KiB", "sf:/run/file", "sf:/run/file"})));
+  EXPECT_EQ(GetValue(client.Stat("/run/file")).stripe_count, 2);
+}
+
 }  // namespace
 }  // namespace stripeflow::test
