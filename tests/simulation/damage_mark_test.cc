@@ -80,6 +80,7 @@ TEST_F(DamageMarkTest, MarkForAnotherReturningShardRevealsNoOlderWrite) {
     Start(kNeverRebuilds);
     GetServer(1).Kill();
     WaitForFailover(1);
+    scenario_->Write(scenario_->CreateFile("/unreadable"), kWholeFile);
     // The partition keeps both repairs from ending.
     scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
     GetServer(1).Start();
@@ -89,7 +90,11 @@ TEST_F(DamageMarkTest, MarkForAnotherReturningShardRevealsNoOlderWrite) {
     scenario_->Write(*file_, kWholeFile);
     GetServer(0).Kill();
     scenario_->fabric().HealAll();
+    // The repair of server 1 can end after the failover of server 0, which the write waits for too.
+    // It first retries the unreadable file for 15 s.
+    GetServer(2).InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
     scenario_->Write(*file_, kWholeFile);
+    GetServer(2).InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
     ASSERT_TRUE(GetShard(1).has_returned);
     EmptyDisks({1, 2});
     scenario_->RunFor(index * 130ms);
