@@ -63,10 +63,8 @@ class Rotation {
     scenario_.RunFor(3s);  // The servers compute their reserves.
     call_count_ = MeasureCallCount();
     const auto early_count = static_cast<std::size_t>(call_count_ * plan_.fault_fraction);
-    if (plan_.fault == Fault::kReturningDisk || plan_.fault == Fault::kReturningHost) {
-      for (const ServerId id : ListFaultyServers()) GetServer(id).CutPower();
-      scenario_.RunFor(15s);
-    }
+    if (plan_.fault == Fault::kReturningDisk || plan_.fault == Fault::kReturningHost)
+      StopFaultyServers();
     ReplaceFiles();
     WriteCalls(0, early_count);
     InjectFault();
@@ -78,7 +76,32 @@ class Rotation {
     WriteCalls(0, call_count_);
   }
 
+  // One host misses the first part of the checkpoint, and another one restarts after its return.
+  void RunWithRestart(bool empties_disks) {
+    scenario_.RunFor(3s);
+    call_count_ = MeasureCallCount();
+    const auto early_count = static_cast<std::size_t>(call_count_ * plan_.fault_fraction);
+    StopFaultyServers();
+    ReplaceFiles();
+    WriteCalls(0, early_count);
+    InjectFault();
+    for (const ServerId id : scenario_.ListDomain(kFaultyServer + 1)) {
+      GetServer(id).Kill();
+      if (empties_disks) GetServer(id).ReplaceDrive({});
+      GetServer(id).Start();
+    }
+    if (empties_disks) WaitUntilProtected();
+    WriteCalls(early_count, call_count_);
+    WaitUntilProtected();
+    ReadFiles();
+  }
+
  private:
+  void StopFaultyServers() {
+    for (const ServerId id : ListFaultyServers()) GetServer(id).CutPower();
+    scenario_.RunFor(15s);
+  }
+
   ServerNode& GetServer(ServerId id) { return *scenario_.servers()[id]; }
 
   std::vector<ServerId> ListFaultyServers() const {
@@ -249,6 +272,44 @@ INSTANTIATE_TEST_SUITE_P(Repeated, CheckpointSpaceTest, testing::ValuesIn(ListRe
                          [](const auto& test) { return DescribePlan(test.param); });
 
 TEST_P(CheckpointSpaceTest, CheckpointsFit) { Rotation(GetParam()).Run(); }
+
+TEST(EarlierLagTest, RestartedHostBorrowsForAHostThatHasReturnedBefore) {
+  Rotation(
+      {.host_count = 8, .disk_count = 2, .fault = Fault::kReturningHost, .fault_fraction = 0.7})
+      .RunWithRestart(/*empties_disks=*/false);
+}
+
+TEST(EarlierLagTest, EmptiedHostBorrowsForAHostThatHasReturnedBefore) {
+  Rotation(
+      {.host_count = 8, .disk_count = 2, .fault = Fault::kReturningHost, .fault_fraction = 0.7})
+      .RunWithRestart(/*empties_disks=*/true);
+}
+
+// The added host holds less too, but the rebuild of the older file cannot use its room.
+TEST(EarlierLagTest, RestartedServerBorrowsNothingForAnAddedHost) {
+  Scenario scenario(MakeConfig({.host_count = 8, .disk_count = 1, .fault = Fault::kNone}));
+  scenario.RunFor(3s);
+  ServerNode& server = *scenario.servers()[0];
+  const std::uint64_t capacity = server.GetStatus().space.capacity_bytes;
+  TrackedFile& file = scenario.CreateFile();
+  std::uint64_t size = 0;
+  for (; server.GetStatus().space.used_bytes < capacity * 3 / 4; size += kCallSize)
+    scenario.Write(file, {size, kCallSize});
+  scenario.AddServer();
+  scenario.servers().back()->Kill();
+  scenario.servers().back()->options().failure_domain = "added";
+  scenario.servers().back()->Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  for (const auto& node : scenario.servers()) node->Kill();
+  for (const auto& node : scenario.servers()) node->Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  scenario.RunFor(3s);
+  const std::uint64_t limit = server.GetStatus().space.capacity_bytes;
+  scenario.history.allowances().is_disk_full = true;
+  while (scenario.Run(scenario.client().Write(file, {{size, kCallSize}}, 10s)).ok())
+    size += kCallSize;
+  EXPECT_NEAR(server.GetStatus().space.used_bytes, limit, limit / 20);
+}
 
 }  // namespace
 }  // namespace stripeflow::simulation

@@ -14,8 +14,7 @@ bool IsShortOfSpace(const SpaceStatus& space, std::uint64_t mean_available_bytes
 // clients fill, so its cost and its precision do not depend on the size or the rate of the disk.
 class PeerSpace {
  public:
-  PeerSpace(RedundancyContext& context, ReserveKeeper& reserve)
-      : context_(context), reserve_(reserve) {}
+  PeerSpace(RedundancyContext& context, ReserveKeeper& reserve);
 
   // See RedundancyManager::CheckOverfull. It starts a comparison if one is due.
   bool CheckOverfull(FileId file);
@@ -38,6 +37,12 @@ class PeerSpace {
   // Takes `file` as a sample of those that have grown by `added_bytes`, and then compares.
   Task<> CompareAfterWrites(FileId file, std::uint64_t added_bytes);
   Task<> Compare();
+  void RecordLag(const Sample& sample);
+  // The reserve knows only the lags that arise while this process runs. This compares the space
+  // with that of each server of the pool, until this server's repair has ended and each has
+  // replied.
+  Task<> FindEarlierLags();
+  Task<> RestoreLags(std::vector<Sample> samples);
   std::vector<ServerId> ChoosePeers() const;
   // Leaves out the servers that do not answer.
   Task<std::vector<Sample>> FetchSamples(std::vector<ServerId> servers);
@@ -51,11 +56,12 @@ class PeerSpace {
 
   RedundancyContext& context_;
   ReserveKeeper& reserve_;
-  std::uint64_t compared_bytes_ = 0;      // The used space at the last CompareAfterWrites.
+  std::uint64_t compared_bytes_;  // The used space at the start or the last CompareAfterWrites.
   std::optional<TimePoint> excess_time_;  // Since when ExceedsMostPeers holds.
   bool is_short_ = false;
   bool is_overfull_ = false;
   TaskScope comparisons_;
+  TaskScope lag_search_;
 };
 
 }  // namespace stripeflow
