@@ -322,6 +322,15 @@ TEST(KnownStragglerIssueTest, RestartReconstructsAroundThreeSlowDisks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(efficiency, 0.3), "efficiency");
 }
 
+// An expected failure. The seven other disks and 60% of one are 95% of eight.
+TEST(KnownStragglerIssueTest, CheckpointBypassesADiskAboveHalfOfItsRate) {
+  Checkpoint checkpoint(MakeConfig(Redundancy::kNone));
+  checkpoint.SetDiskRate(kDiskRate * 6 / 10);
+  checkpoint.StartWriting();
+  const double efficiency = checkpoint.MeasureEfficiency();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(efficiency, 0.75), "efficiency");
+}
+
 TEST(StragglerCatchUpTest, ALateCatchUpDoesNotMakeAServerSlow) {
   Checkpoint checkpoint(MakeConfig(Redundancy::kParity));
   Scenario& scenario = checkpoint.scenario();
