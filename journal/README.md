@@ -57,6 +57,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [A floor for rebuilds](rebuild-floor.md)
 - [Freeing overwritten data under immutable parity](reconciler.md)
 - [Overwritten data on full disks](full-disks.md)
+- [Rotating checkpoints at 90% full](rotations-at-90-percent.md)
 - [Reusing a checkpoint's name](name-reuse.md)
 - [Overwriting a checkpoint in place](whole-overwrites.md)
 - [Merging narrow groups](merging-narrow-groups.md)

@@ -25,7 +25,9 @@ The two parts were not measured separately, and the benchmark was not repeated. 
 **Cost.** The peers can later fill the room that an excess has borrowed. Up to half of the servers have then used the margin of 1/32 that the reserve leaves after a rebuild.
 A cluster without a reserve has nothing to borrow.
 
-**Open.** Of 150 random cases, one fails, as it did before: with `parity2`, 8 hosts of 4 disks and one of them lost before a checkpoint of 95%. All disks are then over 95% full. That case failed for 1 of 12 further seeds.
-The probable cause is that a call of 16 units needs four groups instead of three, which is more parity than the limit allows for.
+**Open.** Of 150 random cases, one fails, as it did before: with `parity2`, 8 hosts of 4 disks and one of them lost before a checkpoint of 95%. All disks are then over 95% full. That case failed for 3 of 36 further seeds.
+A call of 16 units needs four groups instead of three on 7 domains, which is 9% more space, and the limits rise by only 5% in all. A call of 6 units needs 25% more, and always fails at 90%.
+The rest of the disks is the reserve for the second loss, so a higher limit would break that promise for files with full groups. A limit that follows each server's share of narrow groups could keep both. It was not built:
+the store does not count those, and the count must survive restarts and follow deletions.
 
-**Tests.** `CheckpointSpaceTest`, with `Healthy`, and with `EmptiedDisk` and `STRIPEFLOW_SPACE_SEEDS=60`.
+**Tests.** `CheckpointSpaceTest`, with `Healthy`, and with `EmptiedDisk` and `STRIPEFLOW_SPACE_SEEDS=60`. `KnownAvailabilityIssueTest.*TwoParities*` show the open case.

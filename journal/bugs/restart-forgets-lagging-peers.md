@@ -1,0 +1,21 @@
+# A restarted server forgot which peers lag
+
+**Found by** 30 [rotations at 90% full](../rotations-at-90-percent.md) on real processes. A model-run test of the operator's tools had seen the same `ENOSPC` once.
+
+**Symptom.** One host missed a checkpoint and returned. Another host restarted during the next checkpoint, and gave `ENOSPC` while the first was half empty.
+
+**Cause.** A server borrows from its reserve for the peers that it has seen down, slow or in repair. It kept those only in memory.
+
+**Fix.** After its start, a server with a reserve compares its space with that of each server of its pool. If one holds less by over 1/16 of the capacity, it lists its own files, and subtracts
+the bytes of those without that peer in their server set. So an added host gives it nothing to borrow. It repeats the comparison while its repair adds data. No format changes.
+The first write after a start also counted all stored bytes as growth of its own file, which could cancel a lag.
+
+| Restart of a host after another's return | Before | After |
+|---|---|---|
+| Checkpoints with `ENOSPC`, real processes | 3 of 7 | 0 of 7 |
+
+**Rejected without building.** Storing the lags, or asking the peers for theirs, needs a new format. The former would not survive an emptied disk either.
+
+**Cost.** One status call to each peer after a start, and one for each 1/16 of the capacity that a repair adds. Beside a much emptier peer, a listing of the server's files, during which it does not borrow yet.
+
+**Tests.** `EarlierLagTest`. The case with an emptied host passed before too.
