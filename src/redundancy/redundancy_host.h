@@ -38,6 +38,8 @@ class RedundancyHost {
   virtual Task<Status> SyncFileEvents() = 0;
   // The same, unless the events up to `revision` are applied already.
   virtual Task<Status> WaitForFileEvents(Revision revision) = 0;
+  // Applies a cluster view that is newer than the call.
+  virtual Task<Status> RefreshView() = 0;
   // Waits until no rollback of the committed records can go undetected, or returns kRetryError.
   virtual Task<Status> WaitUntilPublished(TimePoint deadline) = 0;
   // Ends the PendingRepair at the metadata service, and publishes the current log position with it.

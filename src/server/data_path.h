@@ -59,6 +59,7 @@ class DataPath final : private RedundancyHost {
   Task<Status> WaitForFileEvents(Revision revision) override {
     return events_.WaitForRevision(revision);
   }
+  Task<Status> RefreshView() override { return membership_.RenewLease(); }
   Task<Status> WaitUntilPublished(TimePoint deadline) override;
   Task<Status> FinishRepair() override { return membership_.FinishRepair(); }
 

@@ -44,6 +44,29 @@ TEST_F(RebuildRoomTest, RebuildThatFitsTheReserveResumesAfterARestartOfItsActing
   }
 }
 
+// A power loss makes a server forget its latest copies, so its limit rises at the rebuild's end.
+TEST_F(RebuildRoomTest, WriteRightAfterARebuildGetsTheLimitOfTheNewView) {
+  config_.reserve_policy = ReservePolicy::kOn;
+  Start(/*rebuild_delay=*/0s);
+  FillServers(0.85);
+  const std::uint64_t capacity = GetSpace(0).capacity_bytes;
+  for (const auto& server : scenario_->servers())
+    server->drive().options().bytes_per_second = 256 * kKiB;
+  GetServer(1).CutPower();
+  ASSERT_TRUE(scenario_->RunUntil([&] { return GetUsedBytes() > 4 * capacity * 21 / 20; }, 5min,
+                                  "expected most of a rebuild"));
+  for (const ServerId id : {0, 2, 3, 4}) {
+    const Record record = SetVariable{Variable::kRebuildCopiedBytes, 0};
+    SF_EXPECT_OK(scenario_->Run(
+        CommitRecord(scenario_->control_loop(), *GetServer(id).store(), record, {})));
+    GetServer(id).CutPower();
+  }
+  for (const ServerId id : {0, 2, 3, 4}) GetServer(id).Start();
+  ASSERT_FALSE(GetShard(1).is_rebuilt);
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(1));
+  scenario_->Write(scenario_->CreateFile("/after"), {0, kFileSize / 2});
+}
+
 TEST_F(RebuildRoomTest, HolesNeedNoRoom) {
   config_.server_count = 3;
   Start(/*rebuild_delay=*/0s);

@@ -42,6 +42,9 @@ Task<Result<bool>> FullDiskCheck::FindReclaimableSpace() {
            context_.statistics.freed_record_count != initial_count;
   };
   SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
+  // The end of a rebuild can raise the limit, and the write's next attempt then succeeds.
+  if (std::ranges::any_of(context_.peers.view().servers, &ServerInfo::HasAbsentDisk))
+    SF_CO_RETURN_IF_ERROR(co_await context_.host.RefreshView());
   const auto has_exchanged_within = [&](int quiet_period_count) {
     return context_.loop.Now() <
            tracker_.exchange().progress_time() + quiet_period_count * context_.options.quiet_period;
