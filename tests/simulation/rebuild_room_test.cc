@@ -44,7 +44,31 @@ TEST_F(RebuildRoomTest, RebuildThatFitsTheReserveResumesAfterARestartOfItsActing
   }
 }
 
-// A power loss makes a server forget its latest copies, so its limit rises at the rebuild's end.
+TEST_F(RebuildRoomTest, PowerLossDuringARebuildKeepsTheAvailableSpace) {
+  config_.reserve_policy = ReservePolicy::kOn;
+  Start(/*rebuild_delay=*/0s);
+  FillServers(0.7);
+  const std::uint64_t capacity = 4 * GetSpace(0).capacity_bytes;
+  for (const auto& server : scenario_->servers())
+    server->drive().options().bytes_per_second = 256 * kKiB;
+  GetServer(1).CutPower();
+  ASSERT_TRUE(scenario_->RunUntil([&] { return GetUsedBytes() > capacity * 85 / 100; }, 5min,
+                                  "expected a part of a rebuild"));
+  const auto get_available_bytes = [&] {
+    std::uint64_t size = 0;
+    for (const ServerId id : {0, 2, 3, 4}) size += GetSpace(id).available_bytes;
+    return size;
+  };
+  const std::uint64_t initial_bytes = get_available_bytes();
+  for (const ServerId id : {0, 2, 3, 4}) GetServer(id).CutPower();
+  for (const ServerId id : {0, 2, 3, 4}) GetServer(id).Start();
+  ExpectFileIntact();
+  ASSERT_FALSE(GetShard(1).is_rebuilt);
+  // The copies in progress at the power loss are not counted.
+  EXPECT_NEAR(get_available_bytes(), initial_bytes, capacity / 9);
+}
+
+// A server that has forgotten its copies raises its limit only at the end of the rebuild.
 TEST_F(RebuildRoomTest, WriteRightAfterARebuildGetsTheLimitOfTheNewView) {
   config_.reserve_policy = ReservePolicy::kOn;
   Start(/*rebuild_delay=*/0s);

@@ -1,6 +1,7 @@
 #include "redundancy/space/reserve_keeper.h"
 
 #include "redundancy/store_access.h"
+#include "store/log/commit_record.h"
 
 namespace stripeflow {
 namespace {
@@ -39,6 +40,9 @@ double GetCapacity(const StoreStatistics& space) {
 ReserveKeeper::ReserveKeeper(RedundancyContext& context)
     : context_(context), copied_bytes_(context.store.GetVariable(Variable::kRebuildCopiedBytes)) {
   if (context.IsActing()) return;
+  // The copies are not from before the absence.
+  const std::uint64_t used_bytes = context.store.GetStatistics().used_bytes;
+  if (copied_bytes_ < used_bytes) min_used_bytes_ = used_bytes - copied_bytes_;
   UpdateLimit();
   tasks_.Spawn(SaveProgress());
 }
@@ -212,7 +216,13 @@ std::uint64_t ReserveKeeper::GetUsableBytes(const StoreStatistics& space) const 
 void ReserveKeeper::NoteCopy(const Fragment& fragment) {
   const ServerInfo* home = context_.peers.view().FindServer(fragment.home);
   if (home == nullptr || !home->HasAbsentDisk()) return;
+  const std::uint64_t step_size =
+      kSpaceResolution / 4 * GetCapacity(context_.store.GetStatistics()) + 1;
+  const std::uint64_t previous_step = copied_bytes_ / step_size;
   copied_bytes_ += fragment.GetSize();
+  // On a small disk, the copies between two rounds of SaveProgress are a large part of the rebuild.
+  if (copied_bytes_ / step_size != previous_step)
+    AppendVariable(context_.store, Variable::kRebuildCopiedBytes, copied_bytes_);
   UpdateLimit();
 }
 
