@@ -465,7 +465,8 @@ TEST_F(BufferedJobTest, TheDroppedWritesOfAKilledChildFailTheJob) {
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
 }
 
-// The kernel sends no flush request when io_uring drops a registered file.
+// The kernel sends no flush request when io_uring drops a registered file, so such a write must not
+// be buffered. The program prints the write's result, and exits with 0 even after an error.
 TEST_F(BufferedJobTest, AJobEndsOnlyAfterItsWritesToARegisteredFile) {
   if (!IsAvailable(IoInterface::kIoUring)) GTEST_SKIP() << "io_uring is not available";
   constexpr const char* kProgram = R"py(
@@ -482,18 +483,20 @@ queues, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
 struct.pack_into("BBHiQQI", entries, 0, WRITE, FIXED_FILE, 0, 0, 0, ctypes.addressof(data), 4)
 struct.pack_into("I", queues, tail_offset, 1)
 assert call_kernel(ENTER, ring, 1, 1, 1, 0, 0) == 1
-# It ignores EIO.
-assert struct.unpack_from("8xi", queues, completion_offset)[0] in (4, -5))py";
+print(*struct.unpack_from("8xi", queues, completion_offset)))py";
   const TestMount mount(cluster(), {"--write-behind", "--timeout", "4s"});
   const auto run_job = [&](const std::string& path) {
     return RunCommand(
         {STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "python3", "-c", kProgram, path});
   };
   WriteWholeFile(GetPath("file"), "----");
-  EXPECT_TRUE(IsOk(run_job(GetPath("file"))));
+  const CommandResult healthy_result = run_job(GetPath("file"));
+  EXPECT_EQ(healthy_result.exit_status, 0) << healthy_result;
+  EXPECT_EQ(healthy_result.output, "4\n");
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
   ::kill(cluster().FindPid(FindParityServer("file")).value(), SIGKILL);
   const CommandResult result = run_job(mount.GetPath("file"));
+  EXPECT_EQ(result.output, fmt::format("{}\n", -EIO));
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
 }
 
