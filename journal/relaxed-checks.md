@@ -177,3 +177,15 @@ Independent model-run reviews compared these edits with the earlier tests.
 | `TheSecondOfTwoDrainsCopiesAFileThatWouldKeepOneDisk` | It adds its servers after the first drain. | As strict. |
 | `HiddenRenameRaceTest` | It removes the mount point after the unmount. Once, the mount did not exit, beside other programs that were creating mount namespaces. | No assertion is weaker. The old form fails whenever such a namespace exists. |
 | `SlowServerKeepsWhatItCanServeWithinThePeersDelay` | It follows the [new rule for the backlog](bugs/slow-disk-makes-calls-arrive-in-waves.md). | As strict for the total size. |
+| `AJobEndsOnlyAfterItsWritesToARegisteredFile` | It accepted success or `EIO` from the write, once io_uring's writes were no longer buffered. | That was **weaker**. The reviewer made it require the exact result, and it fails if the write is buffered. It no longer covers a job's wait for a buffered write without a flush request. |
+| `LargerReserveEndsWithTheFilesFromBeforeAnAddition` | It expects 1/32 of the disk more, within 2.5% instead of 5%. | As strict for the [new rule](bugs/added-hosts-lower-the-reserve.md), but its upper limit is about 2% higher, since the reserve gives up its margin. |
+| `WaitingFileDoesNotDelayTheRebuildOfLaterFiles` | A damaged file waits instead of one without room, and the check comes after 100 s instead of 120. | As strict: the rebuild must still be unfinished then. The reviewer did not run it without the fix. |
+| `CutOffWriterTest` | It writes once before the outage, since a buffered write needs an intent, and has a second case. | The same assertions. If the test stalls for 100 ms after that write, the failure precedes the outage, and it passes without checking the late mark. |
+| `ACloseInProgressNeedsNoMetadataService`, `TheFileIsMarkedAfterAnOutageThatOutlastsTheFlush` | The `close` must fail during the outage, instead of waiting for its end. | As strict: the rename must still fail. That now needs format version 9. |
+| `OnlyAFileWithUnfinishedWritesGetsNoNewName`, `TheDroppedWritesOfAKilledChildFailTheJob` | The first also kills the mount's children, and the second no longer restarts the server. | Stricter. |
+| `NarrowFileRollbackTest` | The write may stay pending. Without parity it must succeed within 1 s, and with parity at the end. | Stricter, as the expected failure is gone. |
+| `SmallMtuTest`, `RebuildOfAnAbsentDelegateEnds`, and one test each of `ServerPartitionTest`, `SlowEtcdScenarioTest` and `MembershipTest` | Expected failures became plain tests. | Stricter. |
+| `CheckpointSpaceTest` | It has an eighth kind of fault. | The fixed plans are unchanged, but the seeds of `STRIPEFLOW_SPACE_SEEDS` now select other faults. |
+| The simulator's etcd | It evaluates comparisons with the product's code. | **Weaker** as an independent model: only the tests with a real etcd can find an error in that code. |
+| `write_back_replaces_time_of_other_host.py` | Its old trigger is now its control, and the new one pauses the mount. | Stricter. |
+| Eight scripts in `tests/known_issues/` | Deleted with the fixes of their bugs. | Each of those commits adds plain tests. The reviewer compared only their names. |

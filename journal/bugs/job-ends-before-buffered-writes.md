@@ -11,4 +11,4 @@ Dropping a registered file acknowledges nothing; outside `run`, or its mount's P
 
 **Cost:** `run` can print one failure twice.
 
-**Test:** `BufferedJobTest.AJobEndsOnlyAfterItsWritesToARegisteredFile`.
+**Test:** `BufferedJobTest.AJobEndsOnlyAfterItsWritesToARegisteredFile`. Such writes are [no longer buffered](registered-file-is-not-flushed.md), so it now requires the write itself to fail.
