@@ -83,6 +83,18 @@ TEST_P(FullDiskTest, WriteSucceedsImmediatelyAfterADeletion) {
   }
 }
 
+// A mount deletes a file only after its unlink has returned.
+TEST_P(FullDiskTest, WriteSucceedsImmediatelyBeforeADeletion) {
+  FullDiskScenario scenario(GetParam());
+  const std::uint64_t size = scenario.FillWithLiveData(scenario.CreateFile());
+  TrackedFile& file = scenario.CreateFile("/new");
+  const auto write =
+      scenario.Start(scenario.client().Write(file, {{0, size * 8 / 10}}, kLongTimeout));
+  scenario.RunFor(200ms);
+  SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
+  SF_EXPECT_OK(scenario.Wait(write));
+}
+
 TEST_P(FullDiskTest, WriteSucceedsImmediatelyAfterATruncate) {
   for (std::uint64_t seed = 1; seed <= 16; ++seed) {
     SCOPED_TRACE(seed);

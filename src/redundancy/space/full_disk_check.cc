@@ -8,6 +8,9 @@ namespace {
 constexpr double kMinDeadFraction = 0.125;
 // In quiet periods. On overloaded servers, an overwrite frees its data with such gaps.
 constexpr int kMaxExchangeStallCount = 8;
+// A mount deletes a file only after its unlink or last close has returned. So a write gets ENOSPC
+// only from a search that began this long after the write.
+constexpr Duration kMaxReleaseTime = 250ms;
 
 }  // namespace
 
@@ -22,7 +25,7 @@ Status FullDiskCheck::CheckDiskStaysFull(TimePoint start_time, TimePoint deadlin
   start_time = std::max(start_time, blocked_space_.blocked_end_time());
   // ENOSPC tells the caller more than a timeout would. The second half of the write's time is for
   // the client's last backoff, and for its parity.
-  if (start_time <= full_time_ || now - start_time >= deadline - now) return {};
+  if (start_time + kMaxReleaseTime <= full_time_ || now - start_time >= deadline - now) return {};
   if (search_.size() == 0) {
     search_.Spawn(FindReclaimableSpace(), [this, now](const Result<bool>& is_found) {
       if (is_found.ok() && !*is_found) full_time_ = now;
