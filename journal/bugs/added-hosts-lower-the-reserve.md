@@ -23,6 +23,8 @@ Inferring the earlier cluster from the layouts alone would survive a restart, bu
 The status lists up to 16,384 files, and beside a server that is over half full, it asks that server for their sizes.
 
 **Open.** A server that restarts forgets the additions, and one that was nearly empty ignores them. The status then still warns. It examines one old server of each pool, and no later files.
+A model-run review added five hosts to three full ones, filled the cluster again, and killed an old host. In 4 of 4 runs, the other two filled up and the rebuild had not ended after 50 s. It ended without the second fill, and with no or two added hosts.
+The old servers had gone from 52 to about 59 MiB of 128, probably by borrowing against room that their older files cannot use. Without the second fix, they reached 57 MiB, and both runs failed too.
 
 **Tests.** `RebuildReserveTest.OldServerIsRebuiltAfterNewFilesHaveFilledTheGrownCluster`, `LargerReserveEndsWithTheFilesFromBeforeAnAddition`, `AddedServersAreNoRoomForTheRebuildOfOlderFiles`, `FullClusterIsRebalancedAfterAnAddition`
 and `StatusNamesFilesWithTooFewDomainsUntilARebalance`. `KnownRebuildReserveIssueTest` is the expected failure.
