@@ -189,3 +189,5 @@ Independent model-run reviews compared these edits with the earlier tests.
 | The simulator's etcd | It evaluates comparisons with the product's code. | **Weaker** as an independent model: only the tests with a real etcd can find an error in that code. |
 | `write_back_replaces_time_of_other_host.py` | Its old trigger is now its control, and the new one pauses the mount. | Stricter. |
 | Eight scripts in `tests/known_issues/` | Deleted with the fixes of their bugs. | Each of those commits adds plain tests. The reviewer compared only their names. |
+| `StalledRebalanceTest` | It replaces a script that allowed 8 s, and allows 100 s and the exit statuses 0 and 1. | **Weaker** for the time: the command now exits after 10 s, and the old one needed 10 minutes. It also checks the files. |
+| `LeasesLast...SevenSeconds...` | A new test that failed at 64 s, at the first barrier of the event log, and was shortened to 45 s. | It covers only an idle event log. The failure is a known issue. No test bounds the rate of lease extensions, which the reworded I29 allows to overlap. |

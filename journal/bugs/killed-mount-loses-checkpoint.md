@@ -45,6 +45,6 @@ Many hosts were not measured.
 - If another host empties the file between two buffered writes of a mount that does not learn of it and then dies, the intent is gone. That truncate has already cut the first write.
 - If an ancestor moves to another parent while the file has an intent, the index keeps the old path. The file itself is still refused.
   A model-run review showed that the writer's own mount can make that move too: the rename then published 100 of 200 bytes, in 3 of 3 runs.
-- A file below more than 64 directories is buffered, but has no index entry. At a depth of 66, the rename of a directory published 0 of 200 bytes, in 2 of 2 runs. At 62 it was refused.
+- A file below more than 64 directories can have no index entry, so it is not buffered. The same review found that it was at first: the rename of a directory published 0 of 200 bytes. A buffered file that is moved so deep still lacks the entry.
 
 **Test.** `KilledMountTest`, `CutOffWriterTest`, `FailedBufferedWriteTest.TheDirectoryOfTheFileGetsNoNewName` and `WriteIntentTest`. `tests/known_issues/moved_file_of_killed_mount_is_published.py` expects the last failure.

@@ -180,6 +180,17 @@ TEST_F(KilledMountTest, AFileWithSeveralNamesIsNotBuffered) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("current/second")), "new");
 }
 
+TEST_F(KilledMountTest, AFileThatIsTooDeepForTheIndexIsNotBuffered) {
+  std::string path;
+  for (int depth = 0; depth < 66; ++depth, path += "/d")
+    ASSERT_EQ(::mkdir(GetPath("next" + path).c_str(), 0755), 0);
+  const FileDescriptor file = OpenFile(GetPath("next" + path), O_WRONLY | O_CREAT);
+  WriteAt(file, 0, "new");
+  KillMountAndChildren();
+  EXPECT_EQ(TryRename(GetSecondPath("next"), GetSecondPath("current")), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("current" + path)), "new");
+}
+
 TEST_F(KilledMountTest, AWriteAfterATruncateCountsToo) {
   const FileDescriptor partial = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
   const ProcessName parity_server = FindParityServer("partial");

@@ -302,6 +302,11 @@ Task<Result<UpdateWriteIntentsReply>> UpdateWriteIntents(SpaceLimiter& space, Op
   SF_CO_ASSIGN_OR_RETURN(const auto prefixes,
                          co_await ReadIndexPrefixes(operation, std::move(directories)));
   for (const IndexRecord& location : additions) {
+    // Without an index entry, the rename of a directory would miss it.
+    if (location.parent > kRootDirectoryId && !prefixes.contains(location.parent)) {
+      std::erase(reply.existing_ids, location.id);
+      continue;
+    }
     const bool is_live = last_changes.at(location.id).action == WriteIntentAction::kAdd;
     WriteIntent(operation, location, is_live ? request.session : 0, prefixes);
   }
