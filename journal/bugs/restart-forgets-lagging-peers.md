@@ -19,3 +19,7 @@ The first write after a start also counted all stored bytes as growth of its own
 **Cost.** One status call to each peer after a start, and one for each 1/16 of the capacity that a repair adds. Beside a much emptier peer, a listing of the server's files, during which it does not borrow yet.
 
 **Tests.** `EarlierLagTest`. The case with an emptied host passed before too.
+
+**Small files.** A model-run test of this fix filled five hosts with files of 64 KiB, added three, and restarted the old ones. They borrowed their reserve for the added hosts, and a lost host's rebuild never ended.
+The estimate of the old files' size had used the parity of a full group, while a file of one unit has as much parity as data. A file with at most one unit on the server now counts so, which can only reduce the borrowing.
+`EarlierLagTest.RestartedServerWithSmallFilesBorrowsNothingForAnAddedHost` shows it.

@@ -286,15 +286,20 @@ TEST(EarlierLagTest, EmptiedHostBorrowsForAHostThatHasReturnedBefore) {
 }
 
 // The added host holds less too, but the rebuild of the older file cannot use its room.
-TEST(EarlierLagTest, RestartedServerBorrowsNothingForAnAddedHost) {
+void ExpectNoBorrowingForAnAddedHost(bool has_small_files) {
   Scenario scenario(MakeConfig({.host_count = 8, .disk_count = 1, .fault = Fault::kNone}));
   scenario.RunFor(3s);
   ServerNode& server = *scenario.servers()[0];
   const std::uint64_t capacity = server.GetStatus().space.capacity_bytes;
   TrackedFile& file = scenario.CreateFile();
   std::uint64_t size = 0;
-  for (; server.GetStatus().space.used_bytes < capacity * 3 / 4; size += kCallSize)
-    scenario.Write(file, {size, kCallSize});
+  for (int small_count = 0; server.GetStatus().space.used_bytes < capacity * 3 / 4;) {
+    if (has_small_files) {
+      scenario.Write(scenario.CreateFile(fmt::format("/small{}", small_count++)), {0, kStripeSize});
+    } else {
+      scenario.Write(file, {std::exchange(size, size + kCallSize), kCallSize});
+    }
+  }
   scenario.AddServer();
   scenario.servers().back()->Kill();
   scenario.servers().back()->options().failure_domain = "added";
@@ -309,6 +314,15 @@ TEST(EarlierLagTest, RestartedServerBorrowsNothingForAnAddedHost) {
   while (scenario.Run(scenario.client().Write(file, {{size, kCallSize}}, 10s)).ok())
     size += kCallSize;
   EXPECT_NEAR(server.GetStatus().space.used_bytes, limit, limit / 20);
+}
+
+TEST(EarlierLagTest, RestartedServerBorrowsNothingForAnAddedHost) {
+  ExpectNoBorrowingForAnAddedHost(/*has_small_files=*/false);
+}
+
+// Each has as much parity as data.
+TEST(EarlierLagTest, RestartedServerWithSmallFilesBorrowsNothingForAnAddedHost) {
+  ExpectNoBorrowingForAnAddedHost(/*has_small_files=*/true);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "redundancy/space/excluded_bytes.h"
 
+#include "protocol/lost_domains.h"
 #include "protocol/placement.h"
 #include "redundancy/file_cursor.h"
 #include "redundancy/layout_cache.h"
@@ -15,7 +16,12 @@ Task<std::map<ServerId, std::uint64_t>> MeasureExcludedBytes(RedundancyContext& 
     if (std::ranges::all_of(peers, is_in_set)) co_return;
     const Result<FileSummary> summary = co_await context.store.GetFileSummary(file.id);
     if (summary.ok() && summary->state.is_deleted) co_return;
-    const double factor = 1 + GetParityFraction(context.peers.view(), file.layout.servers);
+    // One unit may be a whole file, whose groups have no other member. Too large a size only
+    // prevents borrowing, while too small a one takes the room of a rebuild.
+    const ClusterView& view = context.peers.view();
+    const bool may_be_small = summary.ok() && summary->fragment_size <= file.layout.stripe_size;
+    const double factor =
+        1 + (may_be_small ? GetLossBudget(view) : GetParityFraction(view, file.layout.servers));
     const std::uint64_t size = summary.ok() && summary->fragment_size
                                    ? static_cast<std::uint64_t>(*summary->fragment_size * factor)
                                    : context.store.GetStatistics().used_bytes;
