@@ -23,3 +23,7 @@ The first write after a start also counted all stored bytes as growth of its own
 **Small files.** A model-run test of this fix filled five hosts with files of 64 KiB, added three, and restarted the old ones. They borrowed their reserve for the added hosts, and a lost host's rebuild never ended.
 The estimate of the old files' size had used the parity of a full group, while a file of one unit has as much parity as data. A file with at most one unit on the server now counts so, which can only reduce the borrowing.
 `EarlierLagTest.RestartedServerWithSmallFilesBorrowsNothingForAnAddedHost` shows it.
+
+**A small remainder.** With large files, the same test stored 44 MiB after the restart instead of about 110, while the added hosts stayed nearly empty. The estimate left a small lag, and a lagging peer's free space makes no server report a shortage.
+The remainder must now exceed the same 1/16 of the disk as any earlier lag. `EarlierLagTest.AddedHostsFillAfterARestartOfTheFullOnes` shows it, and the real cluster stored 116 and 118 MiB.
+The rebuild after that fill lacks room, as it did before this fix, since the restart [forgets the larger reserve](added-hosts-lower-the-reserve.md).

@@ -320,6 +320,36 @@ TEST(EarlierLagTest, RestartedServerBorrowsNothingForAnAddedHost) {
   ExpectNoBorrowingForAnAddedHost(/*has_small_files=*/false);
 }
 
+TEST(EarlierLagTest, AddedHostsFillAfterARestartOfTheFullOnes) {
+  constexpr std::size_t kOldCount = 5;
+  Scenario scenario(MakeConfig({.host_count = kOldCount, .disk_count = 1, .fault = Fault::kNone}));
+  scenario.RunFor(3s);
+  scenario.history.allowances().is_disk_full = true;
+  int file_count = 0;
+  const auto fill_cluster = [&] {
+    for (bool has_room = true; has_room;) {
+      TrackedFile& file = scenario.CreateFile(fmt::format("/{}", file_count++));
+      has_room = scenario.Run(scenario.client().Write(file, {{0, kCallSize}}, 10s)).ok();
+    }
+    scenario.RunFor(3s);
+  };
+  fill_cluster();
+  for (int index = 0; index < 3; ++index) {
+    scenario.AddServer();
+    scenario.servers().back()->Kill();
+    scenario.servers().back()->options().failure_domain = fmt::format("added{}", index);
+    scenario.servers().back()->Start();
+  }
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  for (const auto& node : scenario.servers()) node->Kill();
+  for (const auto& node : scenario.servers()) node->Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  scenario.RunFor(3s);
+  for (int round = 0; round < 5; ++round) fill_cluster();
+  const SpaceStatus added = scenario.servers().back()->GetStatus().space;
+  EXPECT_GT(added.used_bytes, added.capacity_bytes * 3 / 4);
+}
+
 // Each has as much parity as data.
 TEST(EarlierLagTest, RestartedServerWithSmallFilesBorrowsNothingForAnAddedHost) {
   ExpectNoBorrowingForAnAddedHost(/*has_small_files=*/true);

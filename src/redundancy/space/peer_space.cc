@@ -167,9 +167,11 @@ Task<> PeerSpace::RestoreLags(std::vector<Sample> samples) {
   servers.reserve(samples.size());
   for (const Sample& sample : samples) servers.push_back(sample.server);
   const auto excluded_sizes = co_await MeasureExcludedBytes(context_, std::move(servers));
+  const double min_lag = kMinEarlierLagFraction * context_.store.GetStatistics().capacity_bytes;
   for (const Sample& sample : samples) {
     const std::uint64_t excluded_bytes = excluded_sizes.at(sample.server);
-    if (excluded_bytes >= sample.GetLag() && !reserve_.IsWatched(sample.server)) continue;
+    // That is an estimate. An added server that counts as lagging would not relieve full ones.
+    if (excluded_bytes + min_lag >= sample.GetLag() && !reserve_.IsWatched(sample.server)) continue;
     reserve_.RestoreLag(sample.server, sample.space.used_bytes, excluded_bytes);
     RecordLag(sample);
   }
