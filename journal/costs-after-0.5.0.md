@@ -44,4 +44,19 @@ Other tenants took 430 to 710 s of CPU time from the last two runs of 0.5.0 and 
 | Uncapped writes of 4 MiB, MiB/s | 3,914, 2,949, 4,008 | 4,155, 1,734, 4,165 |
 | Uncapped reads, MiB/s | 5,651, 4,048, 6,233 | 6,111, 3,068, 6,188 |
 
-Strided writes are about a tenth slower than in 0.5.0, which was not profiled. These workloads do not use write-behind, so they leave out the cost of the [write intents](bugs/killed-mount-loses-checkpoint.md).
+The same for bce46e49, on a quieter host. Other tenants took 43 s from the last run of the new code, and at most 8 s from the others.
+
+| Workload | 0.5.0 | bce46e49 |
+|---|--:|--:|
+| `pwrite` of 4 MiB, % | 88.0, 89.0, 91.4 | 89.7, 90.4, 89.7 |
+| Strided writes of 47,008 bytes, % | 57.2, 53.7, 57.0 | 54.1, 55.1, 45.0 |
+| 128 ranks, writes of 128 KiB, % | 61.7, 61.1, 61.4 | 60.1, 61.0, 60.1 |
+| One rank, writes of 64 MiB, % | 38.3, 38.3, 41.7 | 37.1, 41.1, 38.5 |
+| libaio writes of 1 MiB, % | 85.4, 84.3, 84.1 | 82.5, 86.5, 85.2 |
+| A lone write of 4 KiB, ms | 1.25, 1.43, 1.34 | 1.45, 1.16, 1.42 |
+| Small files created a second | 621, 645, 626 | 618, 655, 517 |
+| Small files read a second | 862, 826, 1,066 | 1,556, 1,650, 788 |
+| `ls -l`, files a second | 570, 503, 531 | 1,061, 1,318, 684 |
+| `rm -r`, files a second | 242, 215, 206 | 195, 233, 182 |
+
+The median of strided writes is 5% and 11% below that of 0.5.0 in the two comparisons, which was not profiled. These workloads do not use write-behind, so they leave out the cost of the [write intents](bugs/killed-mount-loses-checkpoint.md).
