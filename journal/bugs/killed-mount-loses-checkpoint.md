@@ -39,12 +39,21 @@ Files of 4 KiB that are created, written and closed each second on one write-beh
 
 Many hosts were not measured.
 
+**Links, moves and truncates.** A model-run review and a model-run test found three ways around the check, each of which published an incomplete file.
+
+| Between two buffered writes | Cause | Fix |
+|---|---|---|
+| An ancestor moved to another parent, or another host linked the file. | The index has the file's path as of its first write. | That call stores one key that names the affected range of intents. A directory's rename also reads those ranges, and decides by each file's current names. |
+| Another host emptied the file (4 of 4 runs). | That deletes the intent, and a mount that only writes did not learn of it. | A truncate raises the `mark_version` of each home, and ends the writer's exclusion there. A write that sees both replaces the intent. |
+
+Rewriting the index entries would not fit one transaction for a large directory. A directory's rename now reads one more range, and so does a link of a file that was ever buffered. A move to another parent also reads its ancestors again.
+While a moved directory has intents, every rename of a directory reads them.
+
 **What remains.**
 
 - Before format version 9 is active, a killed mount marks nothing, as in release 0.5.0.
-- If another host empties the file between two buffered writes of a mount that does not learn of it and then dies, the intent is gone. That truncate has already cut the first write.
-- If an ancestor moves to another parent while the file has an intent, the index keeps the old path. The file itself is still refused.
-  A model-run review showed that the writer's own mount can make that move too: the rename then published 100 of 200 bytes, in 3 of 3 runs.
-- A file below more than 64 directories can have no index entry, so it is not buffered. The same review found that it was at first: the rename of a directory published 0 of 200 bytes. A buffered file that is moved so deep still lacks the entry.
+- A truncate goes unnoticed until a write reaches a home that has had one under the same intent. The versions of different homes cannot be compared.
+- A truncate, link or move that overlaps the addition of the intent can miss it. That would need a comparison of a whole range in etcd, which the batching of transactions lacks.
+- A file below more than 64 directories can have no index entry, so it is not buffered. A review found that it was at first: the rename of a directory published 0 of 200 bytes.
 
-**Test.** `KilledMountTest`, `CutOffWriterTest`, `FailedBufferedWriteTest.TheDirectoryOfTheFileGetsNoNewName` and `WriteIntentTest`. `tests/known_issues/moved_file_of_killed_mount_is_published.py` expects the last failure.
+**Test.** `KilledMountTest`, `CutOffWriterTest`, `FailedBufferedWriteTest.TheDirectoryOfTheFileGetsNoNewName` and `WriteIntentTest`.

@@ -14,6 +14,5 @@
 **What remains.**
 
 - A file has no intent before its first buffered write, or after an `fsync` or 10 idle seconds. A program that ignores the error of a `write` can then publish an incomplete file, as without write-behind.
-- A hard link that another host makes while the file has an intent is not in the index (`tests/known_issues/hard_link_of_killed_mount_is_published.py`).
 - `close` waits only 3 s for the intent's removal. If the mount ends during a longer outage of the metadata service, the complete file stays marked (`tests/known_issues/closed_file_of_stopped_mount_gets_no_new_name.py`).
   A longer wait would block each `close` during an outage, and was not built.

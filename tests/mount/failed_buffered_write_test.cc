@@ -191,6 +191,30 @@ TEST_F(KilledMountTest, AFileThatIsTooDeepForTheIndexIsNotBuffered) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("current" + path)), "new");
 }
 
+TEST_F(KilledMountTest, TheNamesThatAnotherHostHasAddedCountToo) {
+  for (const char* name : {"rank", "with_move", "with_link"})
+    ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+  const FileDescriptor file = OpenFile(GetPath("rank/file"), O_WRONLY | O_CREAT);
+  WriteAt(file, 0, "first");
+  ASSERT_EQ(TryRename(GetSecondPath("rank"), GetSecondPath("with_move/rank")), 0);
+  ASSERT_EQ(
+      ::link(GetSecondPath("with_move/rank/file").c_str(), GetSecondPath("with_link/file").c_str()),
+      0);
+  WriteAt(file, 5, "second");
+  KillMountAndChildren();
+  EXPECT_EQ(TryRename(GetSecondPath("with_move"), GetSecondPath("state")), EIO);
+  EXPECT_EQ(TryRename(GetSecondPath("with_link"), GetSecondPath("state")), EIO);
+}
+
+TEST_F(KilledMountTest, AWriteAfterAnotherHostsTruncateCountsToo) {
+  const FileDescriptor file = OpenFile(GetPath("next"), O_WRONLY | O_CREAT);
+  WriteAt(file, 0, "first");
+  ASSERT_EQ(::truncate(GetSecondPath("next").c_str(), 0), 0);
+  WriteAt(file, 0, "second");
+  KillMountAndChildren();
+  EXPECT_EQ(TryRename(GetSecondPath("next"), GetSecondPath("state")), EIO);
+}
+
 TEST_F(KilledMountTest, AWriteAfterATruncateCountsToo) {
   const FileDescriptor partial = OpenFile(GetPath("partial"), O_WRONLY | O_CREAT);
   const ProcessName parity_server = FindParityServer("partial");

@@ -63,6 +63,11 @@ Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, S
   if (!has_stored_intent) co_return false;
   SF_CO_ASSIGN_OR_RETURN(const WriteVersions versions,
                          co_await FetchVersions({offset, data.size()}, session));
+  if (!intent_.AdmitWrite(versions)) {
+    // The versions could expire during this wait, so only the later writes are buffered.
+    co_await intent_.Acquire(truncate_revision);
+    co_return false;
+  }
   while (!TryReserve(size)) {
     if (batches_.empty()) co_return false;
     if (batches_.begin()->first == open_number_) {

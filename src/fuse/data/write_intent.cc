@@ -16,12 +16,26 @@ Task<bool> WriteIntent::Acquire(Revision truncate_revision) {
     ids_.push_back(id);
     truncate_revision_ = truncate_revision;
     generation_ = generation;
+    last_grants_.clear();
     is_adding_ = true;
     was_cleared_ = false;
     Submit(id, WriteIntentAction::kAdd);
   }
   if (is_adding_) co_await WaitForResults();
   co_return !is_adding_ && truncate_revision_ >= truncate_revision;
+}
+
+bool WriteIntent::AdmitWrite(const WriteVersions& versions) {
+  if (is_adding_ || !truncate_revision_) return false;
+  for (const auto& [home, reply] : versions.grants) {
+    BufferedGrant& last = last_grants_.try_emplace(home, reply).first->second;
+    // A truncate raises both. So do another file's truncate and another host's write together.
+    if (reply.grant.mark_version > last.grant.mark_version &&
+        reply.first_exclusive_version > last.first_exclusive_version)
+      Invalidate();
+    if (reply.grant.version > last.grant.version) last = reply;
+  }
+  return truncate_revision_.has_value();
 }
 
 Task<bool> WriteIntent::WaitForResults(std::optional<TimePoint> deadline) {
@@ -59,6 +73,7 @@ void WriteIntent::EndAll(WriteIntentAction action) {
   for (const std::uint64_t id : std::exchange(ids_, {})) Submit(id, action);
   is_adding_ = false;
   truncate_revision_.reset();
+  last_grants_.clear();
 }
 
 }  // namespace stripeflow::mount

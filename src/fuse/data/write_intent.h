@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/write/write_versions.h"
 #include "fuse/data/write_intent_table.h"
 
 namespace stripeflow::mount {
@@ -13,6 +14,9 @@ class WriteIntent {
   // Returns whether an intent is stored, so that a write may be buffered. A truncate may have
   // deleted it, so a new `truncate_revision` replaces it. So does a new generation of the table.
   Task<bool> Acquire(Revision truncate_revision);
+  // Returns whether the intent also covers a write with `versions`. It does not if they show that
+  // another host may have truncated the file since an earlier write to one of their homes.
+  bool AdmitWrite(const WriteVersions& versions);
   // Makes the next Acquire replace the intent.
   void Invalidate() { truncate_revision_.reset(); }
   // Call it when all buffered writes are durable.
@@ -40,6 +44,7 @@ class WriteIntent {
   bool was_cleared_ = false;
   std::optional<Revision> truncate_revision_;  // Of the last id, unless its addition has failed.
   std::uint64_t generation_ = 0;               // Of the table, when the last id was submitted.
+  std::map<ServerId, BufferedGrant> last_grants_;  // Since then, by home.
   TimePoint retry_time_ = TimePoint::min();
   std::uint64_t change_count_ = 0;
   std::uint64_t result_count_ = 0;

@@ -188,6 +188,7 @@ Task<Result<FileInfo>> DirectoryTree::Link(Operation& operation, const LinkReque
     co_return MakeError(EMLINK, "file={} has the maximum link_count={}", file.id, kMaxLinkCount);
   }
   SF_CO_RETURN_IF_ERROR(co_await CheckNoFailedWrite(operation, file, probes));
+  SF_CO_RETURN_IF_ERROR(co_await RecordUnindexedName(operation, file));
   AddLink(operation, file, resolved);
   LinkFile(operation, file, resolved);
   co_return file;
@@ -427,8 +428,11 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation, const Rena
   SF_CO_RETURN_IF_ERROR(
       CheckEntryVersion(GetEntryVersion(replaced), request.expected_target, request.target));
   DeleteEntry(operation, source);
-  if (target.parent != source.parent && IsRecordedName(file, source))
-    SF_CO_RETURN_IF_ERROR(co_await MoveWriteIntents(operation, file, file.id, target.parent));
+  if (target.parent != source.parent && IsRecordedName(file, source)) {
+    auto move = is_directory ? RecordUnindexedName(operation, file)
+                             : MoveWriteIntents(operation, file, file.id, target.parent);
+    SF_CO_RETURN_IF_ERROR(co_await move);
+  }
   MoveLink(operation, file, source, target);
   LinkFile(operation, file, target);
   if (request.caller) reply.directory = TouchDirectory(operation, std::move(parent));

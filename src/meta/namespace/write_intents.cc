@@ -33,17 +33,37 @@ struct IndexRecord {
 // The intents below a directory are therefore one range.
 constexpr std::string_view kIndexPrefix = "/stripeflow/intent_path/";
 
-KeyRange MakePrefixRange(const std::string& prefix) {
-  return {prefix, prefix.substr(0, prefix.size() - 1) + char{'/' + 1}, kPageSize};
+// Names the intents of a file, or the index entries below a directory, whose files may have a name
+// that the index does not show. The rename of any directory reads them.
+struct MovedRange {
+  std::string prefix;
+  SF_FIELDS(prefix)
+};
+constexpr std::string_view kMovedRangePrefix = "/stripeflow/intent_moved/";
+
+KeyRange MakePrefixRange(const std::string& prefix, std::uint32_t limit = kPageSize) {
+  return {prefix, prefix.substr(0, prefix.size() - 1) + char{'/' + 1}, limit};
 }
 
-// Returns the start of the index keys below each of `directories` that has some. It takes one round
-// trip for each level, and watches nothing.
-Task<Result<std::map<FileId, std::string>>> ReadIndexPrefixes(Operation& operation,
-                                                              std::set<FileId> directories) {
+std::string GetIntentPrefix(FileId file) { return kIntents.GetKey(file) + '/'; }
+
+void WriteMovedRange(Operation& operation, const std::string& prefix) {
+  const std::string_view suffix = std::string_view(prefix).substr(prefix.find('/', 1) + 1);
+  operation.Write(fmt::format("{}{}", kMovedRangePrefix, suffix), MovedRange{prefix});
+}
+
+Task<Result<bool>> HasKeys(KeyValueStore& store, std::string prefix) {
+  KeyRange range = MakePrefixRange(prefix, /*limit=*/1);
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult first, co_await ReadRange(store, std::move(range)));
+  co_return !first.entries.empty();
+}
+
+// Returns the parents of the directories in `level` and of their ancestors, for `max_depth` levels.
+// It takes one round trip for each level, and watches nothing.
+Task<Result<std::map<FileId, FileId>>> ReadParents(Operation& operation, std::set<FileId> level,
+                                                   std::size_t max_depth) {
   std::map<FileId, FileId> parents;
-  std::set<FileId> level = directories;
-  for (std::size_t depth = 0; depth < kMaxIndexedDepth && !level.empty(); ++depth) {
+  for (std::size_t depth = 0; depth < max_depth && !level.empty(); ++depth) {
     std::erase_if(level, [&](FileId id) { return id <= kRootDirectoryId || parents.contains(id); });
     std::vector<KeyRange> keys;
     keys.reserve(level.size());
@@ -56,6 +76,14 @@ Task<Result<std::map<FileId, std::string>>> ReadIndexPrefixes(Operation& operati
       level.insert(parents[id] = directory.value.parent);
     }
   }
+  co_return parents;
+}
+
+// Returns the start of the index keys below each of `directories` that has some.
+Task<Result<std::map<FileId, std::string>>> ReadIndexPrefixes(Operation& operation,
+                                                              std::set<FileId> directories) {
+  SF_CO_ASSIGN_OR_RETURN(const auto parents,
+                         co_await ReadParents(operation, directories, kMaxIndexedDepth));
   std::map<FileId, std::string> prefixes;
   for (const FileId directory : directories) {
     std::string path;
@@ -121,27 +149,125 @@ Task<Status> AddIntents(Operation& operation, Writers& writers, const std::vecto
   co_return co_await AddSessions(operation, std::move(sessions), writers);
 }
 
-Task<Status> AddIndexedIntents(Operation& operation, Writers& writers,
-                               const std::vector<KeyValue>& page) {
-  std::vector<IndexRecord> locations;
+// Returns those of `directories` that are `ancestor` or below it.
+Task<Result<std::set<FileId>>> SelectDirectoriesBelow(Operation& operation, FileId ancestor,
+                                                      std::set<FileId> directories) {
+  SF_CO_ASSIGN_OR_RETURN(const auto parents,
+                         co_await ReadParents(operation, directories, SIZE_MAX));
+  std::erase_if(directories, [&](FileId id) {
+    // The levels are from different revisions, so they can form a cycle.
+    for (std::size_t depth = 0; depth < parents.size() && id != ancestor && parents.contains(id);
+         ++depth)
+      id = parents.at(id);
+    return id != ancestor;
+  });
+  co_return directories;
+}
+
+Task<Status> FindLinkBelow(Operation& operation, FileId directory, bool& is_found,
+                           const std::vector<KeyValue>& page) {
+  std::set<FileId> parents;
+  for (const KeyValue& entry : page) parents.insert(kLinks.ParseId(entry.key, 1));
+  SF_CO_ASSIGN_OR_RETURN(parents, co_await SelectDirectoriesBelow(operation, directory, parents));
+  is_found |= !parents.empty();
+  co_return Status();
+}
+
+// Returns those of `files` that have a name below `directory`.
+Task<Result<std::set<FileId>>> SelectFilesBelow(Operation& operation, FileId directory,
+                                                std::map<FileId, FileInfo> files) {
+  std::set<FileId> parents;
+  for (const auto& entry : files) parents.insert(entry.second.parent);
+  SF_CO_ASSIGN_OR_RETURN(parents, co_await SelectDirectoriesBelow(operation, directory, parents));
+  std::set<FileId> ids;
+  for (const auto& [id, file] : files) {
+    bool is_found = parents.contains(file.parent);
+    if (!is_found && file.other_link_count != 0) {
+      auto search = ForEachPage(
+          operation.store(), kLinks.GetChildRange(id, kPageSize),
+          std::bind_front(FindLinkBelow, std::ref(operation), directory, std::ref(is_found)));
+      SF_CO_RETURN_IF_ERROR(co_await search);
+    }
+    if (is_found) ids.insert(id);
+  }
+  co_return ids;
+}
+
+// `entry` is an intent or an index entry.
+Result<std::string> GetIntentKey(const KeyValue& entry) {
+  if (entry.key.starts_with(kIntents.prefix)) return entry.key;
+  SF_ASSIGN_OR_RETURN(const IndexRecord location, DecodeValue<IndexRecord>(entry));
+  return kIntents.GetKey(location.file, location.id);
+}
+
+// `page` has intents or index entries. The current names of their files decide which count.
+Task<Status> AddIntentsBelow(Operation& operation, FileId directory, Writers& writers,
+                             const std::vector<KeyValue>& page) {
+  std::vector<std::string> intent_keys;
   std::vector<KeyRange> keys;
   for (const KeyValue& entry : page) {
-    SF_CO_ASSIGN_OR_RETURN(const IndexRecord location, DecodeValue<IndexRecord>(entry));
-    locations.push_back(location);
-    keys.push_back({kIntents.GetKey(location.file, location.id)});
-    keys.push_back({kFiles.GetKey(location.file)});
+    SF_CO_ASSIGN_OR_RETURN(intent_keys.emplace_back(), GetIntentKey(entry));
+    keys.push_back({intent_keys.back()});
+    keys.push_back({kFiles.GetKey(kIntents.ParseId(intent_keys.back()))});
   }
   SnapshotStore& store = operation.store();
   SF_CO_RETURN_IF_ERROR(co_await store.Prefetch(std::move(keys)));
+  std::vector<std::pair<SessionId, FileId>> intents;
+  std::map<FileId, FileInfo> files;
+  for (const std::string& key : intent_keys) {
+    const FileId id = kIntents.ParseId(key);
+    SF_CO_ASSIGN_OR_RETURN(const auto intent, co_await ReadValue<IntentRecord>(store, key));
+    if (!intent.exists()) continue;
+    SF_CO_ASSIGN_OR_RETURN(auto file, co_await ReadValue<FileInfo>(store, kFiles.GetKey(id)));
+    intents.emplace_back(intent.value.session, id);
+    files[id] = std::move(file.value);
+  }
+  SF_CO_ASSIGN_OR_RETURN(const std::set<FileId> ids,
+                         co_await SelectFilesBelow(operation, directory, std::move(files)));
   std::map<SessionId, FileId> sessions;
-  for (const auto& [file_id, id, parent] : locations) {
-    SF_CO_ASSIGN_OR_RETURN(const auto intent,
-                           co_await ReadValue<IntentRecord>(store, kIntents.GetKey(file_id, id)));
-    SF_CO_ASSIGN_OR_RETURN(const auto file,
-                           co_await ReadValue<FileInfo>(store, kFiles.GetKey(file_id)));
-    if (intent.exists() && file.value.parent == parent) sessions[intent.value.session] = file_id;
+  for (const auto& [session, id] : intents) {
+    if (ids.contains(id)) sessions[session] = id;
   }
   co_return co_await AddSessions(operation, std::move(sessions), writers);
+}
+
+Task<Status> AddRangeBelow(Operation& operation, FileId directory, Writers& writers,
+                           const std::string& prefix) {
+  return ForEachPage(
+      operation.store(), MakePrefixRange(prefix),
+      std::bind_front(AddIntentsBelow, std::ref(operation), directory, std::ref(writers)));
+}
+
+Task<Status> AddMovedRangesBelow(Operation& operation, FileId directory, Writers& writers,
+                                 const std::vector<KeyValue>& page) {
+  // Most ranges have at most one key, so they are read together.
+  std::vector<std::string> prefixes;
+  Transaction read;
+  for (const KeyValue& entry : page) {
+    SF_CO_ASSIGN_OR_RETURN(const MovedRange range, DecodeValue<MovedRange>(entry));
+    prefixes.push_back(range.prefix);
+    read.reads.push_back(MakePrefixRange(range.prefix, /*limit=*/2));
+  }
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result,
+                         co_await operation.store().Execute(std::move(read)));
+  std::vector<KeyValue> entries;
+  for (std::size_t index = 0; index < prefixes.size(); ++index) {
+    const RangeResult& range = result.ranges[index];
+    if (range.has_more) {
+      SF_CO_RETURN_IF_ERROR(co_await AddRangeBelow(operation, directory, writers, prefixes[index]));
+    } else {
+      entries.insert(entries.end(), range.entries.begin(), range.entries.end());
+    }
+  }
+  co_return co_await AddIntentsBelow(operation, directory, writers, entries);
+}
+
+// Returns an empty string if `directory` is too deep for the index.
+Task<Result<std::string>> ReadIndexPrefix(Operation& operation, FileId directory) {
+  std::set<FileId> directories = {directory};
+  SF_CO_ASSIGN_OR_RETURN(auto prefixes,
+                         co_await ReadIndexPrefixes(operation, std::move(directories)));
+  co_return prefixes[directory];
 }
 
 bool MayHaveIntents(const FileInfo& file) {
@@ -155,13 +281,12 @@ Task<Result<Writers>> FindWriters(Operation& operation, const FileInfo& file) {
                               std::bind_front(AddIntents, std::ref(operation), std::ref(writers)));
     SF_CO_RETURN_IF_ERROR(co_await search);
   } else if (file.type == FileType::kDirectory) {
-    std::set<FileId> directories = {file.id};
-    SF_CO_ASSIGN_OR_RETURN(const auto prefixes,
-                           co_await ReadIndexPrefixes(operation, std::move(directories)));
-    if (prefixes.empty()) co_return writers;
-    auto search =
-        ForEachPage(operation.store(), MakePrefixRange(prefixes.at(file.id)),
-                    std::bind_front(AddIndexedIntents, std::ref(operation), std::ref(writers)));
+    SF_CO_ASSIGN_OR_RETURN(const std::string prefix, co_await ReadIndexPrefix(operation, file.id));
+    if (!prefix.empty())
+      SF_CO_RETURN_IF_ERROR(co_await AddRangeBelow(operation, file.id, writers, prefix));
+    auto search = ForEachPage(
+        operation.store(), MakePrefixRange(std::string(kMovedRangePrefix)),
+        std::bind_front(AddMovedRangesBelow, std::ref(operation), file.id, std::ref(writers)));
     SF_CO_RETURN_IF_ERROR(co_await search);
   }
   co_return writers;
@@ -181,22 +306,19 @@ Task<Result<bool>> AdmitAdditions(SpaceLimiter& space, Operation& operation,
   co_return space.CheckFreeSpace(WriteClass::kChange).ok();
 }
 
-// Deletes each unchanged key of `page` for which the key that `get_required_key` returns is
-// missing.
+// Deletes each unchanged key of `page` for which the range that `get_required_range` returns is
+// empty.
 Task<Status> DeleteUnreferencedKeys(KeyValueStore& store,
-                                    Result<std::string> (*get_required_key)(const KeyValue&),
+                                    Result<KeyRange> (*get_required_range)(const KeyValue&),
                                     const std::vector<KeyValue>& page) {
-  std::vector<KeyRange> keys;
+  Transaction read;
   for (const KeyValue& entry : page) {
-    SF_CO_ASSIGN_OR_RETURN(std::string key, get_required_key(entry));
-    keys.push_back({std::move(key)});
+    SF_CO_ASSIGN_OR_RETURN(read.reads.emplace_back(), get_required_range(entry));
   }
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store.Execute(std::move(read)));
   Operation operation(store, /*is_retry=*/false);
-  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(keys));
   for (std::size_t index = 0; index < page.size(); ++index) {
-    SF_CO_ASSIGN_OR_RETURN(const auto required,
-                           co_await ReadValue<Marker>(operation.store(), keys[index].key));
-    if (required.exists()) continue;
+    if (!result.ranges[index].entries.empty()) continue;
     operation.Watch(page[index].key, page[index].revision);
     operation.Delete(page[index].key);
   }
@@ -205,13 +327,18 @@ Task<Status> DeleteUnreferencedKeys(KeyValueStore& store,
   co_return IsConflict(revision.status()) ? Status() : revision.status();
 }
 
-Result<std::string> GetFileKeyOfIntent(const KeyValue& entry) {
-  return kFiles.GetKey(kIntents.ParseId(entry.key));
+Result<KeyRange> GetFileKeyOfIntent(const KeyValue& entry) {
+  return KeyRange{kFiles.GetKey(kIntents.ParseId(entry.key))};
 }
 
-Result<std::string> GetIntentKeyOfIndexEntry(const KeyValue& entry) {
-  SF_ASSIGN_OR_RETURN(const IndexRecord location, DecodeValue<IndexRecord>(entry));
-  return kIntents.GetKey(location.file, location.id);
+Result<KeyRange> GetIntentKeyOfIndexEntry(const KeyValue& entry) {
+  SF_ASSIGN_OR_RETURN(std::string key, GetIntentKey(entry));
+  return KeyRange{std::move(key)};
+}
+
+Result<KeyRange> GetFirstKeyOfMovedRange(const KeyValue& entry) {
+  SF_ASSIGN_OR_RETURN(const MovedRange range, DecodeValue<MovedRange>(entry));
+  return MakePrefixRange(range.prefix, /*limit=*/1);
 }
 
 }  // namespace
@@ -372,8 +499,24 @@ Task<Status> MoveWriteIntents(Operation& operation, const FileInfo& file, FileId
     if (!intent.index_key.empty() && intent.index_key != index_key)
       operation.Delete(intent.index_key);
   }
+  const bool is_too_deep = parent > kRootDirectoryId && !prefixes.contains(parent);
+  if (page.has_more || is_too_deep || file.other_link_count != 0)
+    WriteMovedRange(operation, GetIntentPrefix(id));
   // One transaction has no room for further intents, so the copy counts as incomplete.
   if (page.has_more && id != file.id) WriteIntent(operation, {id, id, parent}, 0, prefixes);
+  co_return Status();
+}
+
+Task<Status> RecordUnindexedName(Operation& operation, const FileInfo& file) {
+  std::string prefix;
+  if (MayHaveIntents(file)) {
+    prefix = GetIntentPrefix(file.id);
+  } else if (file.type == FileType::kDirectory) {
+    SF_CO_ASSIGN_OR_RETURN(prefix, co_await ReadIndexPrefix(operation, file.id));
+  }
+  if (prefix.empty()) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const bool has_intents, co_await HasKeys(operation.store(), prefix));
+  if (has_intents) WriteMovedRange(operation, prefix);
   co_return Status();
 }
 
@@ -385,7 +528,11 @@ Task<Status> DeleteObsoleteWriteIntents(KeyValueStore& store) {
   auto index = ForEachPage(
       store, MakePrefixRange(std::string(kIndexPrefix)),
       std::bind_front(DeleteUnreferencedKeys, std::ref(store), GetIntentKeyOfIndexEntry));
-  co_return co_await index;
+  SF_CO_RETURN_IF_ERROR(co_await index);
+  auto moved_ranges = ForEachPage(
+      store, MakePrefixRange(std::string(kMovedRangePrefix)),
+      std::bind_front(DeleteUnreferencedKeys, std::ref(store), GetFirstKeyOfMovedRange));
+  co_return co_await moved_ranges;
 }
 
 }  // namespace stripeflow::meta

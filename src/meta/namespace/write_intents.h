@@ -46,8 +46,11 @@ Task<Result<bool>> ClearWriteIntents(Operation& operation, const FileInfo& file)
 // Gives the intents of `file` to `id` in the directory `parent`. That is the file after a rename,
 // or the copy that replaces it.
 Task<Status> MoveWriteIntents(Operation& operation, const FileInfo& file, FileId id, FileId parent);
+// Call it for a link of `file`, or the move of that directory to another parent. The renames of
+// their new ancestors then find their intents.
+Task<Status> RecordUnindexedName(Operation& operation, const FileInfo& file);
 
-// Deletes the intents of deleted files, and the index entries of deleted intents.
+// Deletes the intents of deleted files, and the keys that refer to deleted intents.
 Task<Status> DeleteObsoleteWriteIntents(KeyValueStore& store);
 
 }  // namespace stripeflow::meta
