@@ -112,11 +112,72 @@ TEST_F(FailedWriteMappingTest, TheWriteOfAKilledMountReplacesNoLaterStore) {
   ExpectKnownFailure(have_won ? 1 : 0, /*failure=*/0, /*success=*/1);
 }
 
+// The other mount's calls return while the first one is paused, and its pages keep their bytes.
+class PausedMountMappingTest : public MappedFileTest {
+ protected:
+  static constexpr std::size_t kSize = 4 * kPageSize;
+
+  // Stores `text` at `offset` after `change` has returned. Returns the result of msync.
+  int StoreAfterMissedChange(const Callback& change, std::size_t offset, std::string_view text) {
+    WriteAt(file_, 0, old_text_);
+    SharedMapping mapping(file_, kSize, kReadWrite);
+    EXPECT_TRUE(mapping.GetText() == old_text_);
+    first_mount().Pause();
+    change();
+    // The store waits for the mount if that has dropped the pages.
+    auto store = std::async(std::launch::async, [&] { mapping.Store(offset, text); });
+    store.wait_for(1s);
+    first_mount().Resume();
+    store.get();
+    return mapping.Synchronize();
+  }
+
+  const std::string old_text_ = std::string(kSize, 'o');
+};
+
+TEST_F(PausedMountMappingTest, StoresOfOldValuesAreKeptOrFailMsync) {
+  const Callback reset = [&] {
+    ASSERT_EQ(::ftruncate(other_.get(), 0), 0);
+    ASSERT_EQ(::ftruncate(other_.get(), kSize), 0);
+  };
+  const Callback overwrite = [&] { WriteAt(other_, 0, std::string(kSize, 'w')); };
+  std::string mixed_text = old_text_;
+  for (std::size_t index = 0; index < kSize; index += 512) mixed_text[index] = 's';
+  for (const Callback* change : {&reset, &overwrite}) {
+    for (const std::string& text : {old_text_, mixed_text}) {
+      const int error = StoreAfterMissedChange(*change, 0, text);
+      EXPECT_TRUE(error == EIO || (error == 0 && ReadAt(other_, 0, kSize) == text)) << error;
+    }
+  }
+}
+
+TEST_F(PausedMountMappingTest, TwoHostsChangeDisjointBytesOfOnePage) {
+  EXPECT_EQ(StoreAfterMissedChange([&] { WriteAt(other_, 0, "written"); }, 7, "stored"), 0);
+  EXPECT_EQ(ReadAt(other_, 0, 14), "writtenstoredo");
+}
+
 class UnprotectedMappingTest : public MappedFileTest {
   Arguments GetClusterArguments() const override {
     return {"--servers", "1", "--redundancy", "none", "--capacity", "64MiB"};
   }
 };
+
+TEST_F(UnprotectedMappingTest, DirtyPagesKeepNoLaterPageWhileTheServerIsSilent) {
+  constexpr std::size_t kPageCount = 32;
+  WriteAt(file_, 0, std::string(kPageCount * kPageSize, 'o'));
+  SharedMapping mapping(file_, kPageCount * kPageSize, kReadWrite);
+  ASSERT_EQ(mapping.GetText().find_first_not_of('o'), std::string::npos);
+  for (std::size_t index = 0; index < kPageCount; index += 4) mapping.Store(index * kPageSize, "s");
+  cluster().Pause(Server(0));
+  EXPECT_TRUE(WaitUntil([&] {
+    unsigned char state = 1;
+    ::mincore(mapping.data() + (kPageCount - 1) * kPageSize, kPageSize, &state);
+    return (state & 1) == 0;
+  }));
+  cluster().Resume(Server(0));
+  EXPECT_EQ(mapping.Synchronize(), 0);
+  EXPECT_EQ(ReadAt(other_, (kPageCount - 4) * kPageSize, 2), "so");
+}
 
 TEST_F(UnprotectedMappingTest, AnUnlockOrDowngradeReportsAFailedWriteBack) {
   const std::string text = GenerateText(kMiB, 1);

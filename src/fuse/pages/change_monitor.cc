@@ -34,6 +34,7 @@ Extent ConvertToFileRange(const Layout& layout, ServerId server, Extent range) {
 
 Task<> UpdatePages(std::shared_ptr<FileNode> node) {
   const ScopeExit end_update([&] { node->watch.is_updating_pages = false; });
+  const MissedChanges::Token silence = node->mapped_pages.missed_changes().BeginSilence();
   co_await node->pages.Discard({});
 }
 
@@ -91,6 +92,7 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
   if (is_owner_change) co_return co_await UpdateKernelOwner(link_, node);
   ++node->watch.notice_count;
   const ScopeExit end_notice([&] { --node->watch.notice_count; });
+  const MissedChanges::Token late_notice = node->mapped_pages.missed_changes().BeginNotice();
   write_back_may_end_.NotifyAll();
   if (pages == Extent{.offset = kWriteBackOnlySize}) {
     co_await node->WriteBackStores({});
@@ -187,6 +189,7 @@ void ChangeMonitor::PollServers() {
   std::map<ServerId, NodeList> nodes_by_server;
   for (const auto& [id, node] : files_.open_nodes()) {
     node->kernel_size.StartBarrierIfNeeded();
+    node->mapped_pages.missed_changes().RecordPoll();
     if (!NeedsPoll(*node, now)) continue;
     HandleLateServers(node, late_servers);
     for (const ServerId server : node->layout.servers) {

@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxThreadCount = 4;
 constexpr std::size_t kMaxTransferThreadCount = 256;
 constexpr Duration kDelayInterval = kNoticeTimeout / 5;
+constexpr Duration kStallInterval = 50ms;
 
 std::uint64_t GetDiscardEnd(Extent extent) { return extent.size == 0 ? UINT64_MAX : extent.end(); }
 
@@ -179,7 +180,7 @@ Task<> KernelPages::RunDiscard(const KernelConnection& connection, Part part, Pr
     if (!has_ended) co_return done.Set(true);
   }
   Semaphore& threads = part.transfer ? transfer_threads_ : threads_;
-  const Semaphore::Permit permit = co_await threads.Acquire();
+  Semaphore::Permit permit = co_await threads.Acquire();
   const bool may_be_writable = connection.backing == nullptr && updater_->KeepsPages();
   std::shared_ptr<const void> exclusion;
   if (may_be_writable) exclusion = co_await updater_->BeginDiscard(ResolveOpenEnd(part.extent));
@@ -188,8 +189,42 @@ Task<> KernelPages::RunDiscard(const KernelConnection& connection, Part part, Pr
     const auto discard_pages = [&] { return inode.DiscardPages(extent.offset, extent.size); };
     return may_be_writable ? RunPageDrop(file, discard_pages) : discard_pages();
   };
-  co_await RunOnExecutor(access_.loop, access_.executor, discard);
+  RunningTask<bool> running_discard(access_.loop,
+                                    RunOnExecutor(access_.loop, access_.executor, discard));
+  std::vector<Promise<bool>> results;
+  if (may_be_writable && !part.transfer)
+    results = co_await BypassTransfers(connection, part.extent, running_discard);
+  co_await running_discard.Wait();
+  exclusion.reset();
+  permit = {};
+  for (const Promise<bool>& result : results) co_await result.Wait();
   done.Set(true);
+}
+
+// The kernel writes each dirty page back when it reaches it, alone, and waits for the reply.
+Task<std::vector<Promise<bool>>> KernelPages::BypassTransfers(const KernelConnection& connection,
+                                                              Extent extent,
+                                                              RunningTask<bool>& discard) {
+  const auto write_back = [inode = KernelInode(connection, file_), extent] {
+    return inode.WriteBackPages(extent);
+  };
+  std::optional<RunningTask<bool>> running_write_back;
+  std::vector<Promise<bool>> results;
+  for (bool has_transfer = false; !has_transfer;) {
+    const bool has_ended = co_await discard.WaitUntil(access_.loop.Now() + kStallInterval);
+    if (has_ended) break;
+    if (!running_write_back) {
+      running_write_back.emplace(access_.loop,
+                                 RunOnExecutor(access_.loop, access_.executor, write_back));
+      continue;
+    }
+    for (const Part& part : SplitAtTransfers(connection, extent)) {
+      if (has_transfer && !part.transfer)
+        discards_.Spawn(RunDiscard(connection, part, results.emplace_back(access_.loop)));
+      has_transfer |= part.transfer != nullptr;
+    }
+  }
+  co_return results;
 }
 
 }  // namespace stripeflow::mount

@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "base/scope_exit.h"
+#include "base/task_group.h"
 #include "fuse/inodes/kernel_inode.h"
 
 namespace stripeflow::mount {
@@ -96,6 +97,9 @@ class KernelPages {
   void StartDiscards(const KernelConnection& connection, Extent extent,
                      std::vector<Promise<bool>>& results);
   Task<> RunDiscard(const KernelConnection& connection, Part part, Promise<bool> done);
+  // Returns the results of further discards, for the pages that `discard` may not reach in time.
+  Task<std::vector<Promise<bool>>> BypassTransfers(const KernelConnection& connection,
+                                                   Extent extent, RunningTask<bool>& discard);
   Task<> WaitForDiscards(std::vector<Promise<bool>> results, Extent extent, Callback on_delay);
 
   KernelAccess access_;

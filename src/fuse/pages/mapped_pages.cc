@@ -41,6 +41,7 @@ MappedPages::MappedPages(ClusterLink& link, const KernelAccess& kernel, FileNode
       copy_lock_(link.loop()),
       state_changed_(link.loop()),
       fence_(link, node),
+      missed_changes_(link, node),
       store_blocker_(kernel, node) {
   node.pages.SetUpdater(this);
   node.backing.pages().SetUpdater(this);
@@ -73,6 +74,7 @@ void MappedPages::RecordRead(std::uint64_t offset, MutableByteView pages, std::u
   // A later writer's open drops these pages, so it needs no copy of them.
   if (node_.read_write_count == 0) return;
   registry_ = &registry;
+  missed_changes_.StartPolls();
   if (!registration_) registration_ = registry.RegisterMount();
   EvictCopies(pages.size());
   node_.page_copies.RecordRead(offset, pages);
@@ -98,6 +100,7 @@ void MappedPages::EvictCopies(std::size_t added_size) {
 
 void MappedPages::Clear() {
   node_.page_copies.Clear();
+  missed_changes_.StopPolls();
   registration_.reset();
   loss_registration_.reset();
   unchecked_read_count_.reset();
@@ -189,8 +192,9 @@ Task<Status> MappedPages::WritePages(KernelPages::Transfer& transfer, std::optio
         copies.GetBytes({0, std::min(skipped_size, kernel_bytes.size())});
     if (header) std::ranges::copy(*header, kernel_bytes.begin());
   }
+  Status status = co_await missed_changes_.CheckWriteBack(pages);
   fence_.RecordChange(extent);
-  const Status status = co_await WriteChanges(link_, node_, pages, transfer);
+  if (status.ok()) status = co_await WriteChanges(link_, node_, pages, transfer);
   const std::vector<WriteExtent> changes = copies.FindChanges(pages.offset, pages.data);
   if (status.ok()) {
     copies.RecordWrite(changes);
@@ -276,6 +280,7 @@ Task<Status> MappedPages::RecreateCopies(WriteExtent pages) {
 }
 
 Task<> MappedPages::WaitForDeferredStores(Extent extent) {
+  co_await missed_changes_.WaitForChecks(extent);
   const std::vector updates(updates_.begin(), updates_.end());
   for (const auto& update : updates) {
     while (update->has_deferred_pages() && DoOverlap(update->extent, ResolveOpenEnd(extent)))
@@ -298,7 +303,9 @@ Task<> MappedPages::SecureStores() {
 Task<> MappedPages::ApplyNotice(Extent extent, ServerId home, bool is_late_write,
                                 Callback on_delay) {
   const auto end_change = fence_.BeginChange(is_late_write ? Extent() : extent);
-  if (!KeepsPages()) co_return co_await node_.pages.Discard(extent, std::move(on_delay));
+  // An update would replace the stores of old values before MissedChanges could find them.
+  if (!KeepsPages() || (!is_late_write && missed_changes_.IsPossible()))
+    co_return co_await node_.pages.Discard(extent, std::move(on_delay));
   const Promise<bool> done = StartUpdate(extent, home);
   if (is_late_write) tasks_.Spawn(FindStoresBeforeUpdate(extent, done));
   const auto forward_delay = [&on_delay] { on_delay(); };

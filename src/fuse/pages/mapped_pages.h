@@ -6,6 +6,7 @@
 #include "fuse/cluster_link.h"
 #include "fuse/pages/kernel_pages.h"
 #include "fuse/pages/mapping_registry.h"
+#include "fuse/pages/missed_changes.h"
 #include "fuse/pages/page_drops.h"
 #include "fuse/pages/page_fence.h"
 #include "fuse/pages/page_update.h"
@@ -31,6 +32,7 @@ class MappedPages final : public KernelPages::Updater {
 
   void RecordFrontRead() { has_front_pages_ = true; }
   StoreBlocker& store_blocker() { return store_blocker_; }
+  MissedChanges& missed_changes() { return missed_changes_; }
   // Await it before each attempt to read pages for the backing inode.
   Task<Status> PrepareRead(Extent extent);
   // Call it directly before the reply, which has the first `size` bytes of `pages`. It may change
@@ -48,7 +50,8 @@ class MappedPages final : public KernelPages::Updater {
   // Waits for those updates, with the timeouts of client::WaitForFailedWrite since `start_time`.
   Task<> WaitForFailedWrites(TimePoint start_time);
 
-  // A write-back leaves out the bytes that an update is storing. This waits until they are written.
+  // A write-back leaves out the bytes that an update is storing. This waits until they are written,
+  // and for MissedChanges::WaitForChecks.
   Task<> WaitForDeferredStores(Extent extent);
   // Waits until no earlier failed change can replace the stores that were written back. A failure
   // is in FileNode::store_failure.
@@ -120,6 +123,7 @@ class MappedPages final : public KernelPages::Updater {
   std::list<Extent> discards_;
   Condition state_changed_;
   PageFence fence_;
+  MissedChanges missed_changes_;
   StoreBlocker store_blocker_;
   TaskScope tasks_;
 };
