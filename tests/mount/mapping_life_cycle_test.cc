@@ -52,6 +52,31 @@ TEST_F(MappedFileTest, NoWriteBackUndoesAnotherMountsConcurrentTruncate) {
   }
 }
 
+// The mapping holds the file's last handle, and its write-back overlaps an update of the page.
+TEST_F(MappedFileTest, MunmapAfterCloseKeepsTheStoresAndAnotherMountsWrites) {
+  constexpr std::size_t kSize = 4 * kPageSize;
+  file_ = {};
+  std::string text(kSize, 'o');
+  WriteAt(other_, 0, text);
+  for (char letter = 'a'; letter < 'i'; ++letter) {
+    std::optional<SharedMapping> mapping(std::in_place, OpenFile(GetPath("file")), kSize,
+                                         kReadWrite);
+    ASSERT_TRUE(mapping->GetText() == text);
+    for (std::size_t index = 0; index < kSize - 8; index += 2) text[index] = letter;
+    auto write = std::async(std::launch::async, [&] {
+      WriteAt(other_, 0, std::string_view(text).substr(0, kSize - 8));
+      WriteAt(other_, kSize - 4, {&letter, 1});
+    });
+    ASSERT_TRUE(WaitUntil([&] { return *static_cast<volatile char*>(mapping->data()) == letter; },
+                          2min, 100us));
+    mapping->Store(kSize - 1, {&letter, 1});
+    mapping.reset();
+    write.get();
+    text[kSize - 1] = text[kSize - 4] = letter;
+    ASSERT_TRUE(WaitUntil([&] { return ReadAt(other_, 0, kSize) == text; }, 30s)) << letter;
+  }
+}
+
 // With alternating bytes, the mount needs thousands of system calls to apply the write.
 class FailedWriteMappingTest : public MappedFileTest {
  protected:
@@ -218,6 +243,32 @@ TEST_F(UnprotectedMappingTest, AForeignReadSurvivesTheLossOfItsPage) {
   const ssize_t size = read.get();
   if (size < 0) GTEST_SKIP() << "it needs process_vm_writev";
   ExpectKnownFailure(mapping.GetText()[0], /*failure=*/'-', /*success=*/'x');
+}
+
+class TwoServerMappingTest : public MappedFileTest {
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "2", "--redundancy", "none"};
+  }
+};
+
+TEST_F(TwoServerMappingTest, ADirtyPageOfASilentServerHidesNoExtension) {
+  constexpr std::size_t kUnitSize = 64 * kKiB;
+  WriteAt(other_, 0, "old");
+  SharedMapping mapping(file_, 2 * kUnitSize, kReadWrite);
+  mapping.Store(0, "new");
+  const ProcessName home = FindHome("file", 0);
+  cluster().Pause(home);
+  WriteAt(other_, kUnitSize, "w");
+  // Unlike a load, it gives an error instead of SIGBUS.
+  auto fault = std::async(std::launch::async, [&] {
+    return GetErrno(::madvise(mapping.data() + kUnitSize, kPageSize, MADV_POPULATE_READ));
+  });
+  fault.wait_for(1s);
+  cluster().Resume(home);
+  ASSERT_EQ(fault.get(), 0);
+  EXPECT_EQ(mapping.GetText()[kUnitSize], 'w');
+  EXPECT_EQ(mapping.Synchronize(), 0);
+  EXPECT_EQ(ReadAt(other_, 0, 4), std::string("new\0", 4));
 }
 
 // After a restart, msync writes its pages whole, which gives way to buffered writes.

@@ -370,6 +370,12 @@ Task<> KernelSize::InflateForUnknownSize() {
 
 Task<> KernelSize::InflateForLostWatch() {
   has_lost_watch_ = reader_count_ != 0;
+  // Only mappings use a backing inode, and they show the padding of the last page at any size. A
+  // dirty page can delay the discard for as long as a server is silent.
+  if (const bool is_backing = access_.connection.cloned_descriptor >= 0;
+      is_backing && std::exchange(has_read_last_page_, false)) {
+    updates_.Spawn(pages_.Discard({}));
+  }
   if (has_read_last_page_ && DoWritersAllowInflation()) co_await pages_.Discard({});
   if (!pages_.may_be_cached()) has_read_last_page_ = false;
   co_await InflateForUnknownSize();

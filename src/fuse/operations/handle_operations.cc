@@ -358,7 +358,11 @@ Task<Status> SynchronizeWithStores(Shard& shard, Request& request, std::uint64_t
 }
 
 Task<Status> Release(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {
-  if (--shard.files().GetHandle(handle_id).kernel_file_count == 0) CloseHandle(shard, handle_id);
+  Handle& handle = shard.files().GetHandle(handle_id);
+  // Those stores need the copies and the backing inode, which can end with this handle.
+  if (handle.can_read() && handle.can_write())
+    co_await handle.node->mapped_pages.WaitForDeferredStores({});
+  if (--handle.kernel_file_count == 0) CloseHandle(shard, handle_id);
   co_return Status();
 }
 
