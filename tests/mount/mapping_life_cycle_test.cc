@@ -62,17 +62,18 @@ TEST_F(MappedFileTest, MunmapAfterCloseKeepsTheStoresAndAnotherMountsWrites) {
     std::optional<SharedMapping> mapping(std::in_place, OpenFile(GetPath("file")), kSize,
                                          kReadWrite);
     ASSERT_TRUE(mapping->GetText() == text);
-    for (std::size_t index = 0; index < kSize - 8; index += 2) text[index] = letter;
+    for (std::size_t index = 0; index < kSize; index += 2) text[index] = letter;
     auto write = std::async(std::launch::async, [&] {
-      WriteAt(other_, 0, std::string_view(text).substr(0, kSize - 8));
-      WriteAt(other_, kSize - 4, {&letter, 1});
+      WriteAt(other_, 0, std::string_view(text).substr(0, kSize - 1));
     });
     ASSERT_TRUE(WaitUntil([&] { return *static_cast<volatile char*>(mapping->data()) == letter; },
                           2min, 100us));
-    mapping->Store(kSize - 1, {&letter, 1});
+    const auto stored_letter = static_cast<char>(std::toupper(letter));
+    mapping->Store(kSize - 2, {&stored_letter, 1});
     mapping.reset();
+    WriteAt(other_, kSize - 1, {&stored_letter, 1});
     write.get();
-    text[kSize - 1] = text[kSize - 4] = letter;
+    text[kSize - 2] = text[kSize - 1] = stored_letter;
     ASSERT_TRUE(WaitUntil([&] { return ReadAt(other_, 0, kSize) == text; }, 30s)) << letter;
   }
 }
@@ -259,13 +260,17 @@ TEST_F(TwoServerMappingTest, ADirtyPageOfASilentServerHidesNoExtension) {
   const ProcessName home = FindHome("file", 0);
   cluster().Pause(home);
   WriteAt(other_, kUnitSize, "w");
-  // Unlike a load, it gives an error instead of SIGBUS.
-  auto fault = std::async(std::launch::async, [&] {
+  // Unlike a load, it gives an error instead of SIGBUS. It may wait for the paused server.
+  const auto populate = [&] {
     return GetErrno(::madvise(mapping.data() + kUnitSize, kPageSize, MADV_POPULATE_READ));
-  });
-  fault.wait_for(1s);
+  };
+  std::future<int> fault;
+  EXPECT_TRUE(WaitUntil([&] {
+    fault = std::async(std::launch::async, populate);
+    return fault.wait_for(1s) != std::future_status::ready || fault.get() == 0;
+  }));
   cluster().Resume(home);
-  ASSERT_EQ(fault.get(), 0);
+  ASSERT_TRUE(WaitUntil([&] { return populate() == 0; }));
   EXPECT_EQ(mapping.GetText()[kUnitSize], 'w');
   EXPECT_EQ(mapping.Synchronize(), 0);
   EXPECT_EQ(ReadAt(other_, 0, 4), std::string("new\0", 4));

@@ -100,6 +100,7 @@ void MappedPages::EvictCopies(std::size_t added_size) {
 
 void MappedPages::Clear() {
   node_.page_copies.Clear();
+  ++clear_count_;
   missed_changes_.StopPolls();
   registration_.reset();
   loss_registration_.reset();
@@ -374,6 +375,7 @@ Promise<bool> MappedPages::StartUpdate(Extent extent, std::optional<ServerId> ho
 }
 
 Task<> MappedPages::RunUpdates(Extent extent, std::optional<ServerId> home, Promise<bool> done) {
+  const std::uint64_t clear_count = clear_count_;
   const std::vector<KernelPages::TransferPtr> transfers = node_.pages.ListTransfers(extent);
   for (const KernelPages::TransferPtr& transfer : transfers) {
     if (node_.pages.IsBackingRead(*transfer)) co_await node_.pages.WaitForRead(transfer);
@@ -388,6 +390,8 @@ Task<> MappedPages::RunUpdates(Extent extent, std::optional<ServerId> home, Prom
   }
   const auto run_update = [&](std::size_t index) { return RunUpdate(parts[index]); };
   co_await ForEachConcurrently(parts.size(), kMaxUpdateCount, run_update);
+  // A read-only mapping keeps its pages, which have lost their copies.
+  if (clear_count_ != clear_count) co_await node_.pages.Discard(extent);
   done.Set(true);
 }
 

@@ -104,6 +104,7 @@ class MappedPages final : public KernelPages::Updater {
   MappingRegistry::Registration loss_registration_;
   bool has_front_pages_ = false;
   bool has_stores_ = false;
+  std::uint64_t clear_count_ = 0;
   // Of the writes that have changed bytes behind the header, and of those that other hosts show.
   std::uint64_t body_write_count_ = 0;
   std::uint64_t published_body_write_count_ = 0;
