@@ -33,6 +33,7 @@ struct IoCall {
   IoCallKind kind = IoCallKind::kData;
   std::optional<std::uint64_t> offset;      // Of a request that reads or writes.
   std::optional<std::uint64_t> end_offset;  // Only of a transfer of the preload library.
+  std::uint64_t buffer_id = 0;              // Of that transfer.
   bool has_dropped_writes = false;          // Buffered ones, which have returned.
 };
 

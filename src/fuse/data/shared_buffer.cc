@@ -112,6 +112,14 @@ Result<SharedBufferTable::Lease> SharedBufferTable::Acquire(uid_t uid, std::uint
   return Lease(*this, uid, buffer_id, entry->second.buffer);
 }
 
+std::shared_ptr<SharedBuffer> SharedBufferTable::Find(uid_t uid, std::uint64_t buffer_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto user = users_.find(uid);
+  if (user == users_.end()) return nullptr;
+  const auto entry = user->second.entries.find(buffer_id);
+  return entry == user->second.entries.end() ? nullptr : entry->second.buffer;
+}
+
 void SharedBufferTable::Release(uid_t uid, std::uint64_t buffer_id) {
   RemovedBuffers removed;
   const std::scoped_lock lock(mutex_);

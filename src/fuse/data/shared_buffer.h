@@ -71,6 +71,8 @@ class SharedBufferTable {
                                       BufferRegistration request);
   // Fails for a buffer that is in use, or that the user does not have.
   Result<Lease> Acquire(uid_t uid, std::uint64_t buffer_id);
+  // Returns null if the buffer is unknown. It may be leased.
+  std::shared_ptr<SharedBuffer> Find(uid_t uid, std::uint64_t buffer_id);
   // Revokes the buffers that have not been used for some time, or whose thread has exited.
   void RemoveUnused();
 

@@ -1,11 +1,12 @@
 #include "fuse/jobs/interrupted_calls.h"
 
-#include <sys/syscall.h>
-
 #include <string_view>
 #include <thread>
 
+#include "base/crc32c.h"
+#include "fuse/callers/blocked_call.h"
 #include "fuse/callers/call_kind.h"
+#include "fuse/data/shared_buffer.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -20,53 +21,54 @@ bool IsEqualRequest(const InterruptedCall& earlier, pid_t thread_id, const IoCal
          earlier.call.offset == call.offset;
 }
 
-// Whether `call` may store something that its thread has computed without the result of `earlier`.
-// An equal request after that is a new call, as in the next step of a loop.
-bool MayUseMissingResult(const InterruptedCall& earlier, pid_t thread_id, const IoCall& call) {
-  const std::string_view earlier_name = earlier.call.name;
-  const std::string_view name = call.name;
-  return earlier.thread_id == thread_id && earlier_name != "write" && earlier_name != "fsync" &&
-         (name == "write" || name == "copy" || name == "rename");
-}
-
 // The kernel returns a short count if it is not the call's first request, so the repetition may
 // begin at `request_offset`.
-std::optional<CallArguments> FindTransferEnd(const SystemCallInfo& info,
-                                             std::uint64_t request_offset) {
-  if (info.transfers.size() != 1 || info.block_count != 0 || info.kind == CallKind::kAppend ||
-      info.transfers[0].offset < 0) {
+std::optional<CallArguments> ReadWriteArguments(pid_t thread_id, const SystemCallInfo& info,
+                                                std::uint64_t request_offset) {
+  if (info.transfers.size() != 1 || info.kind == CallKind::kAppend || info.transfers[0].offset < 0)
     return std::nullopt;
+  const BlockedCall call{
+      {static_cast<std::uint64_t>(info.transfers[0].offset), info.transfers[0].size},
+      info.write_buffers};
+  if (request_offset < call.extent.offset || request_offset >= call.extent.end())
+    return std::nullopt;
+  CallArguments arguments{.end_offset = call.extent.end()};
+  ByteVector block;
+  for (std::uint64_t offset = request_offset; offset < call.extent.end(); offset += block.size()) {
+    block.resize(std::min<std::uint64_t>(kMiB, call.extent.end() - offset));
+    if (CopyCallData(thread_id, call, offset, block) != block.size()) return std::nullopt;
+    arguments.checksum = ComputeCrc32c(block, arguments.checksum);
   }
-  const auto offset = static_cast<std::uint64_t>(info.transfers[0].offset);
-  const std::uint64_t end_offset = offset + info.transfers[0].size;
-  if (request_offset < offset || request_offset >= end_offset) return std::nullopt;
-  return CallArguments{.end_offset = end_offset};
+  return arguments;
 }
 
 }  // namespace
 
-std::optional<CallArguments> ReadCallArguments(pid_t thread_id, const IoCall& call) {
-  if (thread_id == 0) return std::nullopt;
-  if (call.end_offset) return CallArguments{.end_offset = *call.end_offset};
-  SystemCallInfo info = ReadSystemCall(thread_id);
+bool IsRepeatable(const IoCall& call) {
+  const std::string_view name = call.name;
+  return (name == "write" || name == "fsync") && !call.has_dropped_writes;
+}
+
+std::optional<CallArguments> ReadCallArguments(const fuse_ctx& caller, const IoCall& call,
+                                               SharedBufferTable& buffers) {
+  if (caller.pid == 0) return std::nullopt;
+  if (call.end_offset) {
+    const std::shared_ptr<SharedBuffer> buffer = buffers.Find(caller.uid, call.buffer_id);
+    const std::uint64_t size = *call.end_offset - *call.offset;
+    if (!buffer || size > buffer->data().size()) return std::nullopt;
+    return CallArguments{*call.end_offset, ComputeCrc32c(buffer->data().first(size))};
+  }
+  SystemCallInfo info = ReadSystemCall(caller.pid);
   for (int count = 0; count < kMaxPollCount && info.kind == CallKind::kRunning; ++count) {
     std::this_thread::sleep_for(kPollInterval);
-    info = ReadSystemCall(thread_id);
+    info = ReadSystemCall(caller.pid);
   }
-  if (call.offset) return FindTransferEnd(info, *call.offset);
   if (info.kind == CallKind::kRunning || info.kind == CallKind::kUnreadable ||
       info.kind == CallKind::kOpaqueSubmit || info.block_count != 0) {
     return std::nullopt;
   }
-  const std::uint64_t number = info.registers[0];
-  if (std::string_view(call.name) == "fsync" || number == SYS_fstat)
-    return CallArguments{.number = number};
-  // The other calls with a path have further arguments that could differ.
-  const bool is_query = number == SYS_newfstatat || number == SYS_statx;
-  if (!is_query && number != SYS_openat) return std::nullopt;
-  return CallArguments{.number = number,
-                       .open_flags = info.open_flags,
-                       .path = ReadString(thread_id, info.queried_path_address)};
+  if (call.offset) return ReadWriteArguments(caller.pid, info, *call.offset);
+  return CallArguments{.number = info.registers[0]};
 }
 
 void InterruptedCalls::Add(const std::shared_ptr<InterruptedCall>& call) {
@@ -81,8 +83,7 @@ bool InterruptedCalls::HasEqualRequest(pid_t thread_id, const IoCall& call) {
   bool has_request = false;
   std::erase_if(calls_, [&](const std::weak_ptr<InterruptedCall>& reference) {
     const std::shared_ptr<InterruptedCall> earlier = reference.lock();
-    if (!earlier || earlier->is_repeated || MayUseMissingResult(*earlier, thread_id, call))
-      return true;
+    if (!earlier || earlier->is_repeated) return true;
     has_request |= IsEqualRequest(*earlier, thread_id, call);
     return false;
   });

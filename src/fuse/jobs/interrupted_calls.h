@@ -14,19 +14,25 @@
 // journal/bugs/repeated-call-fails-job.md.
 namespace stripeflow::mount {
 
+class SharedBufferTable;
+
 // What tells a call from others that send the same request.
 struct CallArguments {
   bool operator==(const CallArguments&) const = default;
 
-  std::uint64_t end_offset = 0;  // Of a read or write.
+  std::uint64_t end_offset = 0;  // Of a write.
+  std::uint32_t checksum = 0;    // Of its bytes from the request's offset on.
   std::uint64_t number = 0;      // Of any other system call.
-  int open_flags = 0;
-  std::string path;
 };
+
+// Whether an equal call makes up for an interruption of `call`. That is false for a read, stat or
+// open, since the program may already have gone on without its result.
+bool IsRepeatable(const IoCall& call);
 
 // Returns nullopt if a later call with the same arguments may mean something else, as at the file
 // offset. It reads /proc, so it must not run on a shard.
-std::optional<CallArguments> ReadCallArguments(pid_t thread_id, const IoCall& call);
+std::optional<CallArguments> ReadCallArguments(const fuse_ctx& caller, const IoCall& call,
+                                               SharedBufferTable& buffers);
 
 struct InterruptedCall {
   pid_t thread_id = 0;
@@ -41,8 +47,7 @@ struct InterruptedCall {
 class InterruptedCalls {
  public:
   void Add(const std::shared_ptr<InterruptedCall>& call);
-  // Whether the request of `thread_id` for `call` equals an interrupted one. It also drops the
-  // calls that the thread can no longer repeat, which then fail their jobs.
+  // Whether the request of `thread_id` for `call` equals an interrupted one.
   bool HasEqualRequest(pid_t thread_id, const IoCall& call);
   // For kAnnounceRepetitionIoctl.
   void ExpectRepetition(pid_t thread_id, std::uint64_t handle_id);

@@ -192,12 +192,11 @@ void JobTable::ForgetThreads() {
 std::shared_ptr<const InterruptedCall> JobTable::AddInterruptedCall(const JobFailure& failure) {
   if (!failure.interrupted_call || !failure.caller || !is_proc_usable_) return nullptr;
   const pid_t thread_id = failure.caller->pid;
-  const auto arguments = ReadCallArguments(thread_id, *failure.interrupted_call);
   // The preload library may announce the repetition of a write.
   const bool is_write = std::string_view(failure.interrupted_call->name) == "write";
-  if (!arguments && (!is_write || thread_id == 0)) return nullptr;
-  const std::shared_ptr<InterruptedCall> call(
-      new InterruptedCall{thread_id, *failure.interrupted_call, arguments, failure.description});
+  if (!failure.arguments && (!is_write || thread_id == 0)) return nullptr;
+  const std::shared_ptr<InterruptedCall> call(new InterruptedCall{
+      thread_id, *failure.interrupted_call, failure.arguments, failure.description});
   interrupted_calls_.Add(call);
   return call;
 }

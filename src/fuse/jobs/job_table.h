@@ -85,6 +85,7 @@ struct JobFailure {
   std::optional<FileIdentity> open_file;
   std::string description;
   std::optional<IoCall> interrupted_call;  // Set if its repetition would make up for the failure.
+  std::optional<CallArguments> arguments;  // Of `interrupted_call`.
 };
 
 // How long the end of the mount fails a job.

@@ -75,7 +75,8 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
                       .file = id,
                       .handle_id = file->fh,
                       .offset = message.offset,
-                      .end_offset = message.offset + message.size};
+                      .end_offset = message.offset + message.size,
+                      .buffer_id = message.buffer_id};
     shard.Submit(Request(raw, call), ServeTransfer, file->fh, message);
   } else if (is_regular && command == kReportSizeLimitIoctl) {
     shard.Submit(Request(raw, IoCall{"write", id, file->fh}), ReportSizeLimit);

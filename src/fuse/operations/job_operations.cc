@@ -39,6 +39,13 @@ UsageKind GetUsageKind(const Request& request) {
   return name == "read" || name == "copy" ? UsageKind::kRead : UsageKind::kOther;
 }
 
+Task<std::optional<CallArguments>> FetchCallArguments(Shard& shard, fuse_ctx caller, IoCall call) {
+  const auto read = [caller, call, &buffers = shard.mount().shared_buffers()] {
+    return ReadCallArguments(caller, call, buffers);
+  };
+  return RunOnExecutor(shard.loop(), shard.job_executor(), read);
+}
+
 }  // namespace
 
 Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request) {
@@ -68,11 +75,8 @@ bool MayRepeatInterruptedCall(Shard& shard, const Request& request) {
 }
 
 Task<> RecordRepetition(Shard& shard, const Request& request) {
-  const auto read = [thread_id = request.caller().pid, call = *request.io_call()] {
-    return ReadCallArguments(thread_id, call);
-  };
   const std::optional<CallArguments> arguments =
-      co_await RunOnExecutor(shard.loop(), shard.job_executor(), read);
+      co_await FetchCallArguments(shard, request.caller(), *request.io_call());
   InterruptedCalls& calls = shard.mount().jobs().interrupted_calls();
   calls.RecordRepetition(request.caller().pid, *request.io_call(), arguments);
 }
@@ -119,10 +123,13 @@ Task<Status> ReportJobFailure(Shard& shard, Request& request, Status status) {
                                           node ? node->name : "a file", call.file,
                                           request.caller().pid));
   JobFailure failure{.opener_jobs = FindOpenerJobs(shard, call), .description = status.message()};
-  if (status.code() == EINTR && !call.has_dropped_writes) failure.interrupted_call = call;
   if (call.kind != IoCallKind::kWriteBack) failure.caller = request.caller();
   if (call.kind != IoCallKind::kClose && call.handle_id != 0) {
     failure.open_file = {shard.mount().connection().device, call.file};
+  }
+  if (status.code() == EINTR && IsRepeatable(call)) {
+    failure.interrupted_call = call;
+    failure.arguments = co_await FetchCallArguments(shard, request.caller(), call);
   }
   const auto report = [&jobs = shard.mount().jobs(), failure] {
     return jobs.ReportFailure(failure);

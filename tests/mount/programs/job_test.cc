@@ -127,12 +127,15 @@ TEST_P(JobTest, AnInterruptedCallFailsTheJobUnlessItIsRepeated) {
   };
   const pid_t server = GetServerPid();
   EXPECT_EQ(run(server, "os.pwrite(file, data, 0)", "0"), 0);
-  EXPECT_EQ(run(server, "os.pread(file, len(data), 0)", "0"), 0);
-  EXPECT_EQ(run(cluster().FindPid(Meta(0)).value(), "os.open(path, os.O_RDONLY)", "0"), 0);
   EXPECT_EQ(run(server, "os.pwrite(file, data, 0)", "os.pwrite(file, data[1:], 0), os._exit(0)"),
             kIoFailureStatus);
-  // The program has written a result without the data, and reads the range again for its next step.
-  EXPECT_EQ(run(server, "os.pread(file, len(data), 0)", "os.pwrite(file, data, len(data))"),
+  // The program's next step writes other bytes to the same range.
+  EXPECT_EQ(run(server, "os.pwrite(file, data, 0)",
+                "os.pwrite(file, data[1:] + bytes([1]), 0), os._exit(0)"),
+            kIoFailureStatus);
+  // The program may have gone on without the result, and make the call again for its next step.
+  EXPECT_EQ(run(server, "os.pread(file, len(data), 0)", "0"), kIoFailureStatus);
+  EXPECT_EQ(run(cluster().FindPid(Meta(0)).value(), "os.open(path, os.O_RDONLY)", "0"),
             kIoFailureStatus);
   // The program may have ignored the error, and gone on to a next block with the same bytes.
   EXPECT_EQ(run(server, "os.write(file, data)", "os.write(file, data), os._exit(0)"),
