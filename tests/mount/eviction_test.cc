@@ -1,6 +1,7 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <deque>
@@ -181,6 +182,39 @@ TEST_F(EvictionTest, AMountThatIsKilledWithItsChildrenExitsDuringAnUpdateOfEvict
     mount.Kill();
     ::munmap(pages, kMiB);
   }
+}
+
+// The core dump waits for a thread that waits for the write-back of a page.
+TEST_F(EvictionTest, ACrashOfTheMountEndsAWaitingWrite) {
+  if (OpenAbortFiles(first_mount().pid()).empty()) GTEST_SKIP() << "it needs fusectl";
+  WriteWholeFile(GetPath("file"), "text");
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR);
+  const ProcessName server = FindHome("file", 0);
+  const pid_t mount_id = first_mount().pid();
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs backing files";
+  ChildProcess writer([&] {
+    auto* page = static_cast<char*>(::mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0));
+    *page = 'n';
+    cluster().Pause(server);
+    // The mount first writes the page back, with a thread of its own.
+    return ::pwrite(file.get(), "x", 1, 1) < 0 ? 1 : 0;
+  });
+  EXPECT_TRUE(WaitUntil([&] {
+    return std::ranges::any_of(ListThreads(mount_id), [](pid_t thread_id) {
+      const Result<std::string> function = ReadTextFile(fmt::format("/proc/{}/wchan", thread_id));
+      return function.ok() && function->find("folio") != std::string::npos;
+    });
+  }));
+  const rlimit no_core{};
+  ::prlimit(mount_id, RLIMIT_CORE, &no_core, nullptr);
+  const auto abort_files = OpenAbortFiles(mount_id);
+  ::kill(mount_id, SIGABRT);
+  EXPECT_EQ(writer.Wait(60s), 1);
+  EXPECT_TRUE(WaitUntil([&] { return ListThreads(mount_id).size() == 1; }));
+  for (const auto& [child, abort_file] : abort_files)
+    std::ignore = ::write(abort_file.get(), "1", 1);
+  first_mount().Kill();
+  cluster().Resume(server);
 }
 
 TEST_F(EvictionTest, ASignalToTheMountsProcessGroupLeavesOutItsAbortProcesses) {

@@ -10,8 +10,10 @@
 
 #include <chrono>
 #include <csignal>
+#include <filesystem>
 #include <tuple>
 
+#include "base/text_file.h"
 #include "fuse/connection/child_process.h"
 #include "fuse/connection/handshake.h"
 
@@ -21,6 +23,8 @@ namespace {
 constexpr int kParentDeathSignal = SIGPWR;
 // A blocking poll would wake the process for each request.
 constexpr timespec kWatchInterval{.tv_nsec = 500'000'000};
+// A core dump that is not blocked usually ends earlier.
+constexpr int kMaxDumpIntervalCount = 10;
 constexpr std::chrono::seconds kParentExitTimeout{2};
 constexpr int kParentPollIntervalMs = 10;
 // The child's descriptors.
@@ -50,13 +54,27 @@ pid_t StartChild(int abort_file, int fuse_descriptor) {
   return process_id;
 }
 
-void WaitForParentDeath(pid_t parent_id, bool returns_after_abort) {
+// /proc may belong to another PID namespace. The result is empty after a failure.
+std::string GetStatusPath() {
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::canonical("/proc/self", error);
+  return error ? "" : directory / "status";
+}
+
+bool IsDumpingCore(const std::string& status_path) {
+  const Result<std::string> status = ReadTextFile(status_path);
+  return status.ok() && status->find("\nCoreDumping:\t1") != std::string::npos;
+}
+
+// After a crash, no thread exits before the core dump, and that waits for all threads to stop.
+void WaitForParentDeath(pid_t parent_id, const std::string& status_path, bool returns_after_abort) {
   sigset_t signals;
   ::sigemptyset(&signals);
   ::sigaddset(&signals, kParentDeathSignal);
-  while (::getppid() == parent_id && !(returns_after_abort && IsAborted(kFuseDevice))) {
-    if (::sigtimedwait(&signals, nullptr, returns_after_abort ? &kWatchInterval : nullptr) >= 0)
-      break;
+  for (int dump_interval_count = 0; dump_interval_count < kMaxDumpIntervalCount;) {
+    if (::getppid() != parent_id || (returns_after_abort && IsAborted(kFuseDevice))) return;
+    if (::sigtimedwait(&signals, nullptr, &kWatchInterval) >= 0) return;
+    if (IsDumpingCore(status_path)) ++dump_interval_count;
   }
 }
 
@@ -77,19 +95,21 @@ void ServeDeadMount(pid_t parent_id, const DeadMountService& service) {
 AbortProcess::AbortProcess(dev_t device, int watched_descriptor)
     : abort_file_(OpenAbortFile(device)) {
   const pid_t parent_id = ::getpid();
+  const std::string status_path = GetStatusPath();
   if (abort_file_.is_valid()) process_id_ = StartChild(abort_file_.get(), watched_descriptor);
   if (process_id_ != 0) return;
-  WaitForParentDeath(parent_id, /*returns_after_abort=*/true);
+  WaitForParentDeath(parent_id, status_path, /*returns_after_abort=*/true);
   AbortAndExit();
 }
 
 AbortProcess::AbortProcess(dev_t device, const DeadMountService& service)
     : abort_file_(OpenAbortFile(device)) {
   const pid_t parent_id = ::getpid();
+  const std::string status_path = GetStatusPath();
   const FileDescriptor clone = CloneDevice(service.fuse_descriptor);
   process_id_ = StartChild(abort_file_.get(), clone.get());
   if (process_id_ != 0) return;
-  WaitForParentDeath(parent_id, /*returns_after_abort=*/false);
+  WaitForParentDeath(parent_id, status_path, /*returns_after_abort=*/false);
   ServeDeadMount(parent_id, service);
   AbortAndExit();
 }
