@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <atomic>
 #include <span>
 #include <system_error>
 
@@ -12,6 +13,11 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kIdleTimeout = 2s;
+// For all pools together. A thread takes about three of the process's 65,530 memory mappings, and
+// its job may start a second one. Without a free mapping, allocations fail too.
+constexpr std::size_t kMaxProcessThreadCount = 4096;
+
+std::atomic<std::size_t> process_thread_count = 0;
 
 Duration ReadCpuTime(std::thread& thread) {
   clockid_t clock{};
@@ -31,6 +37,7 @@ ThreadPool::~ThreadPool() {
   for (Worker& worker : workers_) worker.wakeup.notify_one();
   for (Worker& worker : workers_) worker.thread.join();
   for (Worker& worker : retired_workers_) worker.thread.join();
+  process_thread_count -= workers_.size();
 }
 
 void ThreadPool::Run(Callback work, Callback on_done) {
@@ -39,7 +46,7 @@ void ThreadPool::Run(Callback work, Callback on_done) {
   const std::size_t job_count = queued_.size() + running_count_;
   lock.unlock();
   if (job_count > workers_.size() && workers_.size() < max_thread_count_) {
-    // At the host's thread limit, the existing threads run the job.
+    // At a thread limit, the existing threads run the job, or one that RetireIdleThreads starts.
     const Status status = StartThread();
     SF_CHECK(status.ok() || !workers_.empty());
   }
@@ -71,6 +78,10 @@ Duration ThreadPool::GetCpuTime() {
 }
 
 Status ThreadPool::StartThread() {
+  if (!workers_.empty() && !retirement_timer_.is_pending())
+    retirement_timer_.StartAfter(kIdleTimeout, [this] { RetireIdleThreads(); });
+  if (!workers_.empty() && process_thread_count >= kMaxProcessThreadCount)
+    return MakeError(EAGAIN, "the pools have thread_count={}", process_thread_count.load());
   Worker& worker = workers_.emplace_back();
   try {
     worker.thread = std::thread([this, &worker] { RunJobs(worker); });
@@ -78,8 +89,7 @@ Status ThreadPool::StartThread() {
     workers_.pop_back();
     return MakeSystemError("cannot start the thread " + name_, error.code().value());
   }
-  if (workers_.size() > 1 && !retirement_timer_.is_pending())
-    retirement_timer_.StartAfter(kIdleTimeout, [this] { RetireIdleThreads(); });
+  ++process_thread_count;
   return {};
 }
 
@@ -102,7 +112,11 @@ void ThreadPool::RetireIdleThreads() {
     const auto current = worker++;
     if (current->is_retired) retired_workers_.splice(retired_workers_.end(), workers_, current);
   }
-  if (workers_.size() + retired_workers_.size() > 1)
+  process_thread_count -= retired_count;
+  // The running jobs may wait for one that has found no thread.
+  while (workers_.size() < std::min(needed_count, max_thread_count_) && StartThread().ok()) {
+  }
+  if (workers_.size() + retired_workers_.size() > 1 && !retirement_timer_.is_pending())
     retirement_timer_.StartAfter(kIdleTimeout, [this] { RetireIdleThreads(); });
 }
 

@@ -21,6 +21,9 @@ namespace {
 constexpr Duration kMaintenanceInterval = 10s;
 // A thread may wait for a page that waits for a server, so each file has its own limit instead.
 constexpr std::size_t kMaxExecutorThreadCount = SIZE_MAX;
+// The shards share the first. Each also has more than one file can take.
+constexpr std::size_t kSharedWriteBackThreadCount = 1024;
+constexpr std::size_t kOwnWriteBackThreadCount = 129;
 constexpr Duration kShutdownTimeout = 10s;
 constexpr Duration kFailureMarkerTimeout = 2s;
 constexpr Duration kCloseSessionTimeout = 2s;
@@ -37,6 +40,9 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
             [&mount] { return !IsAborted(mount.connection().descriptor); }),
       executor_(*loop_, "sf-fuse-inode", kMaxExecutorThreadCount),
       job_executor_(*loop_, "sf-fuse-job", kMaxExecutorThreadCount),
+      write_back_executor_(
+          *loop_, "sf-fuse-stores",
+          kSharedWriteBackThreadCount / options.shard_count + kOwnWriteBackThreadCount),
       files_(link_, {*loop_, executor_, mount.connection()}, options.write_behind_size),
       space_monitor_(link_, *network_, {.secret = options.cluster_key}) {
   // All shards use one service, since a change through a second would revoke its cache lease.
@@ -50,6 +56,7 @@ void Shard::Start() {
     ::pthread_setname_np(::pthread_self(), "sf-fuse-shard");
     // Every open needs one, also once the host has reached its thread limit.
     std::ignore = job_executor_.EnsureThread();
+    std::ignore = write_back_executor_.EnsureThread();
     periodic_tasks_.Spawn(MonitorOpenFiles());
     periodic_tasks_.Spawn(RunMaintenance());
     if (this == &mount_.GetNamespaceShard()) {

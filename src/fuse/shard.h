@@ -63,6 +63,8 @@ class Shard {
   ThreadPool& executor() { return executor_; }
   // For the JobTable. The threads of `executor` may all be waiting for a failed call to return.
   Executor& job_executor() { return job_executor_; }
+  // For the write-backs that precede reads and writes. These may wait for a job of `executor`.
+  Executor& write_back_executor() { return write_back_executor_; }
   bool is_stopping() const { return is_stopping_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
@@ -93,6 +95,7 @@ class Shard {
   ClusterLink link_;
   ThreadPool executor_;
   ThreadPool job_executor_;
+  ThreadPool write_back_executor_;
   FileTable files_;
   RecordChecks record_checks_;
   ChangeMonitor change_monitor_{*this};

@@ -130,15 +130,15 @@ Task<> FileNode::InflateForLostWatch() {
   co_await kernel_size.InflateForLostWatch();
 }
 
-Task<> FileNode::WriteBackStoresForTransfer(Extent extent) {
+Task<> FileNode::WriteBackStoresForTransfer(Extent extent, Executor& executor) {
   if (!MayHaveStores()) co_return;
   const Semaphore::Permit permit = co_await write_back_permits_.Acquire();
-  co_await WriteBackStores(extent);
+  co_await WriteBackStores(extent, &executor);
 }
 
-Task<> FileNode::WriteBackStores(Extent extent) {
+Task<> FileNode::WriteBackStores(Extent extent, Executor* executor) {
   if (!MayHaveStores()) co_return;
-  co_await backing.WriteBack(extent);
+  co_await backing.WriteBack(extent, executor);
   co_await mapped_pages.WaitForDeferredStores(extent);
 }
 

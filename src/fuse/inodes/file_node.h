@@ -105,9 +105,9 @@ class FileNode {
   // Whether a mapping may have dirty pages, or pages that a read is filling.
   bool MayHaveStores() const { return !page_copies.is_empty(); }
   // See BackingFile::WriteBack.
-  Task<> WriteBackStores(Extent extent);
+  Task<> WriteBackStores(Extent extent, Executor* executor = nullptr);
   // The same for a read or write. Each takes a thread, and with async I/O there can be thousands.
-  Task<> WriteBackStoresForTransfer(Extent extent);
+  Task<> WriteBackStoresForTransfer(Extent extent, Executor& executor);
   void RecordStoreFailure(const Status& status) {
     store_failure = std::make_shared<Status>(status);
   }

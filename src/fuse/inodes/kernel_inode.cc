@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <future>
 #include <tuple>
 
@@ -29,6 +30,9 @@ constexpr int kMaxQueryCount = 100;
 // Without a HiddenMount, a path walk may wait for the lock of the root directory, whose holder may
 // wait for the caller.
 constexpr std::chrono::seconds kRefreshTimeout(30);
+// A ThreadPool has ended its idle threads by then.
+constexpr Duration kThreadTimeout = 6s;
+constexpr Duration kThreadPollInterval = 20ms;
 
 // FUSE_NOTIFY_PRUNE for one inode, which older headers lack.
 constexpr int kPruneCode = 9;
@@ -118,11 +122,23 @@ FileDescriptor ReopenThreadFile(pid_t thread_id, FileIdentity file) {
   return {};
 }
 
-// The result is false at the host's thread limit.
-std::future<bool> StartThread(std::packaged_task<bool()> task) {
-  std::future<bool> result = task.get_future();
-  if (StartDetachedThread(std::move(task))) return result;
-  return std::async(std::launch::deferred, [] { return false; });
+// The result is false at the host's thread limit. With `waits`, the call first waits for idle
+// threads to end, unless no thread has been available for kThreadTimeout already.
+std::future<bool> StartThread(bool waits, std::function<bool()> work) {
+  using SteadyClock = std::chrono::steady_clock;
+  constexpr SteadyClock::time_point kNoDeadline = SteadyClock::time_point::max();
+  static std::atomic<SteadyClock::time_point> deadline = kNoDeadline;
+  const auto task = std::make_shared<std::packaged_task<bool()>>(std::move(work));
+  std::future<bool> result = task->get_future();
+  while (!StartDetachedThread([task] { (*task)(); })) {
+    const SteadyClock::time_point now = SteadyClock::now();
+    if (waits && deadline.load() == kNoDeadline) deadline = now + kThreadTimeout;
+    if (!waits || now >= deadline.load())
+      return std::async(std::launch::deferred, [] { return false; });
+    std::this_thread::sleep_for(kThreadPollInterval);
+  }
+  deadline = kNoDeadline;
+  return result;
 }
 
 }  // namespace
@@ -243,7 +259,9 @@ bool KernelInode::Invalidate(std::int64_t offset, std::int64_t size) const {
 
 bool KernelInode::RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout,
                             int open_flags, int kept_descriptor) const {
-  std::future<bool> result = StartThread(std::packaged_task<bool()>(
+  // Only WriteBackPages has these flags, and its caller has a way that needs no thread.
+  std::future<bool> result = StartThread(
+      /*waits=*/open_flags != O_RDONLY,
       [path = fmt::format("{}/{}", connection_.hidden_directory, file_),
        identity = FileIdentity{connection_.device, file_}, thread_id = opener_thread_id_,
        action = std::move(action), open_flags, kept_descriptor] {
@@ -254,7 +272,7 @@ bool KernelInode::RunOnFile(std::function<bool(int descriptor)> action, bool has
         FileDescriptor file = OpenVerifiedFile(path, open_flags | O_NOFOLLOW, identity);
         if (!file.is_valid() && open_flags == O_PATH) file = ReopenThreadFile(thread_id, identity);
         return file.is_valid() && action(file.get());
-      }));
+      });
   if (has_timeout && result.wait_for(kRefreshTimeout) == std::future_status::timeout) return false;
   return result.get();
 }

@@ -67,7 +67,8 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
   call.writer_registration = RegisterWriter(request, node, call.clears_privileges);
   if (call.clears_privileges && MayHavePrivilegeBits(node))
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
-  co_await node.WriteBackStoresForTransfer({call.offset, call.data.size()});
+  co_await node.WriteBackStoresForTransfer({call.offset, call.data.size()},
+                                           shard.write_back_executor());
   if (MayBuffer(handle, request, call)) {
     handle.has_unflushed_writes = true;
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
@@ -218,7 +219,7 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
     SF_CO_ASSIGN_OR_RETURN(call.ring_transfer, co_await ApplyRingGuard(shard, request, *handle.node,
                                                                        *call.ring_guard, transfer));
   }
-  co_await handle.node->WriteBackStoresForTransfer(call.extent);
+  co_await handle.node->WriteBackStoresForTransfer(call.extent, shard.write_back_executor());
   if (call.extent.offset < handle.node->write_behind.GetEndOffset())
     co_return co_await ReadBuffered(shard, request, handle.node->write_behind, std::move(call));
   call.is_file_being_written = handle.node->IsBeingWritten(shard.loop().Now() - kReadLeaseTerm);

@@ -77,9 +77,10 @@ Task<> BackingFile::CorrectSize() {
   co_await extension_handler_();
 }
 
-Task<> BackingFile::WriteBack(Extent extent) {
+Task<> BackingFile::WriteBack(Extent extent, Executor* executor) {
   const auto write_back = [inode = GetInode(), extent] { return inode.WriteBackPages(extent); };
-  const bool has_run = co_await RunOnExecutor(access_.loop, access_.executor, write_back);
+  const bool has_run = co_await RunOnExecutor(
+      access_.loop, executor != nullptr ? *executor : access_.executor, write_back);
   // Only this works at the host's thread limit.
   if (!has_run) co_await pages_.Discard(extent);
 }

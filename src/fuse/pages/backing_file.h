@@ -43,8 +43,9 @@ class BackingFile {
   // Await it before the reply to a truncate, once `file_size` includes that.
   Task<> Truncate(std::uint64_t size);
 
-  // Writes back the stores to `extent`, or all stores for a size of 0, and keeps their pages.
-  Task<> WriteBack(Extent extent);
+  // Writes back the stores to `extent`, or all stores for a size of 0, and keeps their pages. It
+  // blocks a thread of `executor`, or of the shard's main one if that is null.
+  Task<> WriteBack(Extent extent, Executor* executor = nullptr);
   KernelPages& pages() { return pages_; }
   KernelInode GetInode() const { return {access_.connection, file_}; }
   // `handler` is awaited after each call that may have raised the inode's size.

@@ -1,6 +1,7 @@
 #include "base/thread_pool.h"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 
 #include <atomic>
 #include <latch>
@@ -29,6 +30,29 @@ TEST(ThreadPoolTest, RunsAsManyBlockedJobsAtOnceAsItHasThreads) {
     }
     ASSERT_TRUE(loop->RunTask(done.WaitUntil(loop->Now() + 1min))) << "round=" << round;
   }
+}
+
+TEST(ThreadPoolTest, StartsAThreadForAQueuedJobOnceThatIsPossibleAgain) {
+  const std::unique_ptr<EpollLoop> loop = *EpollLoop::Create();
+  std::latch second_started(1);
+  ThreadPool pool(*loop, "test", 2);
+  ASSERT_TRUE(pool.EnsureThread().ok());
+  // No thread can have this stack.
+  pthread_attr_t attributes;
+  std::size_t stack_size = 0;
+  ::pthread_getattr_default_np(&attributes);
+  ::pthread_attr_getstacksize(&attributes, &stack_size);
+  ::pthread_attr_setstacksize(&attributes, std::size_t{1} << 60);
+  ::pthread_setattr_default_np(&attributes);
+  const Promise<bool> done(*loop);
+  pool.Run([&] { second_started.wait(); }, [&] { done.Set(true); });
+  pool.Run([&] { second_started.count_down(); }, [] {});
+  ::pthread_attr_setstacksize(&attributes, stack_size);
+  ::pthread_setattr_default_np(&attributes);
+  ::pthread_attr_destroy(&attributes);
+  const bool is_done = loop->RunTask(done.WaitUntil(loop->Now() + 1min)).has_value();
+  EXPECT_TRUE(is_done);
+  if (!is_done) second_started.count_down();
 }
 
 TEST(ThreadPoolTest, EndsIdleThreadsAndStartsOthersLater) {
