@@ -56,6 +56,31 @@ TEST_F(DirectoryChangeTest, StatThroughASymbolicLinkShowsAnotherMountsChange) {
   }
 }
 
+// The kernel cannot move its entry of the directory during a rename between two others.
+TEST_F(DirectoryChangeTest, MkdirAndLinksFindADirectoryThatAnotherMountHasMoved) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the mount must read the caller's kernel stack";
+  for (const char* name : {"running", "finished", "first", "second"})
+    ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+  const std::string file_path = GetPath("first/file");
+  WriteWholeFile(file_path, "");
+  WriteWholeFile(GetPath("source"), "");
+  const std::jthread renames = RunRepeatedly([&] {
+    ::rename(file_path.c_str(), GetPath("second/file").c_str());
+    ::rename(GetPath("second/file").c_str(), file_path.c_str());
+  });
+  for (int index = 0; index < 15; ++index) {
+    const std::string old_name = "running/" + std::to_string(index);
+    const std::string new_name = "finished/" + std::to_string(index);
+    ASSERT_EQ(::mkdir(GetPath(old_name).c_str(), 0755), 0);
+    ASSERT_EQ(::rename(GetSecondPath(old_name).c_str(), GetSecondPath(new_name).c_str()), 0);
+    const std::string path = GetPath(new_name);
+    EXPECT_EQ(GetErrno(::mkdir(path.c_str(), 0755)), EEXIST);
+    EXPECT_EQ(GetErrno(::symlink("target", path.c_str())), EEXIST);
+    EXPECT_EQ(GetErrno(::link(GetPath("source").c_str(), path.c_str())), EEXIST);
+    EXPECT_NE(GetErrno(::mkdir((path + "/" + std::to_string(index)).c_str(), 0755)), EEXIST);
+  }
+}
+
 TEST_F(DirectoryChangeTest, StatShowsAnotherMountsChangeBesideOtherStats) {
   const std::string path = GetPath("directory");
   ASSERT_EQ(::mkdir(path.c_str(), 0755), 0);

@@ -3,6 +3,7 @@
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
 #include "fuse/callers/call_identity.h"
+#include "fuse/callers/caller.h"
 #include "fuse/callers/caller_intent.h"
 #include "fuse/mount.h"
 #include "fuse/names/moved_directories.h"
@@ -125,6 +126,21 @@ Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const Path
   co_return true;
 }
 
+// Whether the request is known to look up the new name of a mkdir, link or symlink. The kernel does
+// not repeat such a call if it refuses a moved directory.
+Task<bool> IsLookupOfNewName(Shard& shard, pid_t thread_id) {
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  if (call.kind != CallKind::kNameChange) co_return false;
+  const auto check = [thread_id] {
+    const std::string stack = ReadKernelStack(thread_id);
+    const auto contains = [&](const char* name) { return stack.find(name) != std::string::npos; };
+    // An error in a revalidation would detach the directory.
+    return contains("filename_create") && !contains("fuse_dentry_revalidate") &&
+           (contains("lookup_one_qstr_excl") || contains("__lookup_hash"));
+  };
+  co_return co_await RunOnExecutor(shard.loop(), shard.job_executor(), check);
+}
+
 // The kernel may refuse a moved directory, and then repeats the path walk once. Without attributes
 // of the parent, that walk sends the getattr request that fuse/names/moved_directories.h needs.
 void RecordLookup(Mount& mount, const PathReference& path, const FileInfo& file) {
@@ -163,6 +179,10 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
       has_waited = true;
       co_await SleepUntil(shard.loop(), lookup_time);
       continue;
+    }
+    if (shard.mount().kernel_directories().HasOutdatedName(info)) {
+      const bool is_new_name = co_await IsLookupOfNewName(shard, request.caller().pid);
+      if (is_new_name) co_return MakeSystemError(path.path, EEXIST);
     }
     bool needs_getattr = false;
     if (info.type == FileType::kDirectory && !origin.has_further_name)
