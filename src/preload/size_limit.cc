@@ -15,6 +15,7 @@
 #include "mount_protocol/shim_protocol.h"
 #include "preload/asynchronous_size_limit.h"
 #include "preload/descriptor.h"
+#include "preload/end_of_file.h"
 #include "preload/next_function.h"
 #include "preload/repeated_write.h"
 #include "preload/system_calls.h"
@@ -139,19 +140,25 @@ int __dprintf_chk(int descriptor, int flag, const char* format, ...) {
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 ssize_t sendfile(int target, int source, off_t* offset, size_t size) noexcept {
-  return CheckError(target, SF_NEXT(sendfile)(target, source, offset, size));
+  return CheckError(target, CopyOrConfirmEnd(source, size, [&] {
+                      return SF_NEXT(sendfile)(target, source, offset, size);
+                    }));
 }
 
 ssize_t copy_file_range(int source, off64_t* source_offset, int target, off64_t* target_offset,
                         size_t size, unsigned flags) {
-  return CheckError(
-      target, SF_NEXT(copy_file_range)(source, source_offset, target, target_offset, size, flags));
+  return CheckError(target, CopyOrConfirmEnd(source, size, [&] {
+                      return SF_NEXT(copy_file_range)(source, source_offset, target, target_offset,
+                                                      size, flags);
+                    }));
 }
 
 ssize_t splice(int source, off64_t* source_offset, int target, off64_t* target_offset, size_t size,
                unsigned flags) {
-  return CheckError(target,
-                    SF_NEXT(splice)(source, source_offset, target, target_offset, size, flags));
+  return CheckError(target, CopyOrConfirmEnd(source, size, [&] {
+                      return SF_NEXT(splice)(source, source_offset, target, target_offset, size,
+                                             flags);
+                    }));
 }
 
 int ftruncate(int descriptor, off_t size) noexcept {

@@ -58,6 +58,10 @@ class LostWatchTest : public MountFixture {
   }
 };
 
+bool IsPreloaded() {
+  return std::string_view(program_invocation_short_name) == "mount_preloaded_test";
+}
+
 bool IsInflated(const FileDescriptor& file) {
   struct statx cached {};
   EXPECT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached), 0);
@@ -76,7 +80,7 @@ TEST_F(LostWatchTest, ReadsOnAPausedMountWaitForAnExtension) {
   ExpectReadersToSucceed(readers, [this] { first_mount().Resume(); });
 }
 
-// A known bug: see journal/bugs/false-end-of-file.md.
+// A known bug without the library: see journal/bugs/false-end-of-file.md.
 TEST_F(LostWatchTest, ReadsBesideAnAppenderOnAPausedMountWaitForAnExtension) {
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
   const FileDescriptor copy = OpenFile(GetPath("copy"));
@@ -88,7 +92,29 @@ TEST_F(LostWatchTest, ReadsBesideAnAppenderOnAPausedMountWaitForAnExtension) {
   });
   reader.Wait(1s);
   first_mount().Resume();
-  ExpectKnownFailure(reader.Wait(), /*failure=*/0, /*success=*/4);
+  if (IsPreloaded()) {
+    EXPECT_EQ(reader.Wait(), 4);
+  } else {
+    ExpectKnownFailure(reader.Wait(), /*failure=*/0, /*success=*/4);
+  }
+}
+
+// Without the library, this is the same bug.
+TEST_F(LostWatchTest, SendfileAtACachedLastPageFailsOnADeadMount) {
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  WriteAt(writer, 0, "old");
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+  ASSERT_EQ(::sendfile(copy.get(), file.get(), nullptr, 10), 3);
+  ASSERT_EQ(::sendfile(copy.get(), file.get(), nullptr, 10), 0);
+  first_mount().Kill();
+  WriteAt(writer, 3, "new");
+  const int error = GetErrno(::sendfile(copy.get(), file.get(), nullptr, 10));
+  if (IsPreloaded()) {
+    EXPECT_EQ(error, ENOTCONN);
+  } else {
+    ExpectKnownFailure(error, /*failure=*/0, /*success=*/ENOTCONN);
+  }
 }
 
 TEST_F(LostWatchTest, TheInflationOfAReaderReturnsAfterASeekAndAfterAnAppend) {
