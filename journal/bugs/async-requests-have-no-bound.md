@@ -15,4 +15,4 @@ The mount cannot stop reading requests instead, since it waits for some of its o
 The inspection now ends there with "unknown", for which the mount already has safe rules.
 
 **Threads.** A second model-run test sent tens of thousands of libaio calls to a mapped file beside a paused server. Each call started a thread for the write-back of its pages, and the mount crashed with 21,596 threads, whose waits then kept it from exiting.
-A file's reads and writes now share 128 such threads (`MappedAsyncIoTest`). The crash itself was not traced, and that load was not repeated at its full size. Many mapped files, or the inspection of a reader's mappings, can still take many threads.
+A file's reads and writes now share 128 such threads (`MappedAsyncIoTest`). That load was not repeated at its full size. The crash has [its own entry](mount-aborts-at-thread-limit.md).

@@ -32,4 +32,9 @@ A mount that is cut off has the old size beside an appender under `ulimit -f`, w
 and a model-run test showed that a pause of 1.5 s then failed 4 of 4 plain appends under `strace`. A mount [without a clone](mount-waits-for-its-root-directory.md) does not inflate for readers.
 `LostWatchTest.ReadsBesideAnAppenderOnAPausedMountWaitForAnExtension` expects the failure.
 
+A mount that is killed, stopped or aborted keeps the old size in the same cases, until its last descriptor is closed. A model-run test of the clients found that.
+
+**With the preload library,** `copy_file_range`, `sendfile` and `splice` return 0 only from a second call, which follows a `statx` unless the inode is inflated. That query waits for a paused or cut-off mount, and fails on a dead one.
+So the end of a copy costs one more call, and after `sendfile` of the last page or beside an appender it needs the metadata service. libaio's results are not checked, and cached bytes below the end can still be old.
+
 **Tests.** `LostWatchTest` and `SizeWatchTest.ASizeWatcherWithAClosedConnectionCountsAsSilent`.

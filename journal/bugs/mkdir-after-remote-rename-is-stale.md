@@ -11,4 +11,8 @@
 **Test:** `RenameRaceTest.MkdirFindsAFileThatWasRenamedSinceItsLookup` expects the failure.
 
 **With ptrace access too,** an independent model-run test of the core got `ESTALE` from 11 of 15 such calls for a [moved directory](moved-directory-is-stale.md), beside unrelated renames between two directories.
-We infer that `__d_unalias` does not get the file system's rename mutex, after which `mkdir` is not repeated either. `tests/known_issues/mkdir_of_moved_directory_is_stale.py` expects that failure.
+We infer that `__d_unalias` does not get the file system's rename mutex, after which `mkdir` is not repeated either.
+
+**That case is fixed.** If the lookup finds a directory that the kernel has under another name, and the caller's kernel stack shows `filename_create` and its lookup of the last name, the mount replies `EEXIST`, which the call returns. The kernel then has nothing to move.
+The path's text would not do, since a symbolic link can lead through a directory with the last name. Reading the stack needs `CAP_SYS_ADMIN`. Only lookups of moved directories pay for it.
+The test is `DirectoryChangeTest.MkdirAndLinksFindADirectoryThatAnotherMountHasMoved`.
