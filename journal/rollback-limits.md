@@ -13,6 +13,7 @@ If etcd and the running servers hold the same in both, every rule fails in one. 
 | Variant | The lossy run | Equals | What a wait would cost |
 |---|---|---|---|
 | `TWO_FURTHER_FAULTS` | The home and another domain lose their last second, and a third is absent. | A power loss that destroys one host | That would need an operator, against I18. With the third rolled back too, it equals a plain power loss, and no wait helps. |
+| `NO_RECORD_RETURNS` | All three domains with the records lose their last second, and none is absent. | A plain power loss | No wait helps, and no later scan. |
 | `TWO_ABSENT_DOMAINS` | The home loses its last second, and the two other domains with the commit record are absent. | A power loss after which two hosts stay down | Here the start does wait. Any byte of a file that uses both hosts may be that write, so none of them can be served. |
 | `ETCD_ROLLED_BACK_TOO` | etcd and every disk with a record are rolled back or lost. | A run without the write | No wait helps. |
 | `WITNESS_ROLLED_BACK` | etcd and one witness of three are rolled back, and one is absent. | An election while one host is down | One lost host would stop all names at the next election. |
@@ -35,7 +36,11 @@ Only more records before the answer do, and each is a cost of every call, not of
 
 - After two hosts stay down, a server could serve its files that do not use both. It would have to start with an unproven disk, remember that across restarts, and stop if a host returns with a later position,
   which the peers' tables overwrite with that of the new incarnation. Files of the default width use both hosts unless the pool has over 64 servers, so the gain is for narrow files.
-- A server could scan a skipped peer when that returns, and so restore the write of the first row. Reads would have missed it until then, and a rebuild of that peer ends the chance.
+
+## When the absent record returns
+
+The start cannot notice these rollbacks, but the return of the absent server can: a home [scans the peers that it has skipped](bugs/skipped-holder-is-never-scanned.md),
+and a service [checks the change of a returning witness](bugs/returning-witness-forgets-change.md).
 
 ## Tests
 

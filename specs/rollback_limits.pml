@@ -10,6 +10,7 @@
 // records that exist at the acknowledgement. See journal/rollback-limits.md.
 //
 // weakened: TWO_FURTHER_FAULTS      Two more domains are rolled back or absent, beside a write's home.
+// weakened: NO_RECORD_RETURNS       The same with no domain absent, so no later scan finds a record.
 // weakened: TWO_ABSENT_DOMAINS      The plain run must serve while two domains are absent.
 // weakened: ETCD_ROLLED_BACK_TOO    The write waits for etcd, which is rolled back with the disks.
 // weakened: WITNESS_ROLLED_BACK     A witness is rolled back with etcd, and another is absent.
@@ -68,7 +69,7 @@ active proctype Compare() {
      // The commit record and the parity. Domain 0 is the home, and has lost the write.
      StoreRecords(3, DOMAIN_COUNT);
      lossy_state[0] = ROLLED_BACK;
-#if defined(TWO_FURTHER_FAULTS) || defined(TWO_ABSENT_DOMAINS)
+#if defined(TWO_FURTHER_FAULTS) || defined(NO_RECORD_RETURNS) || defined(TWO_ABSENT_DOMAINS)
      max_fault_count = 2;
 #endif
      if
@@ -87,7 +88,9 @@ active proctype Compare() {
     :: lossy_state[domain] == 0 ->
        if
        :: lossy_state[domain] = INTACT
+#ifndef NO_RECORD_RETURNS
        :: lossy_state[domain] = ABSENT; absent_count++; fault_count++
+#endif
        :: lossy_state[domain] = EMPTY; empty_count++; fault_count++
 #if !defined(TWO_ABSENT_DOMAINS) && !defined(EMPTY_BESIDE_ABSENT)
        :: lossy_state[domain] = ROLLED_BACK; fault_count++

@@ -12,7 +12,7 @@ answers as after a plain crash beside a server that is down. It must either read
 [was a bug](crash-without-failover-waits-for-absent-server.md): one server that stayed down after a power loss blocked the reads of all others.
 The rollback of one disk cannot cause this case, since the write must fall in a metadata outage, and the position peers must be rolled back too.
 
-A scan of the peer after its return would restore the write, but only after reads had missed it. It has not been built.
+A scan of the peer after its return [restores the write](skipped-holder-is-never-scanned.md), but reads miss it until then.
 
 **The random runs** were wrong to inject it. They hide rollbacks only without failover, on the assumption that the scan then waits for every peer, which
 had ended with ab39881. They now empty the disk if a peer's lease ends before the disk has caught up. The oracle is unchanged.

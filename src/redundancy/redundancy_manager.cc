@@ -34,7 +34,11 @@ struct RedundancyManager::Components {
   RedundancyContext context;
   DamageMarker marker{context};
   LocationRevoker revoker{context, marker};
-  CatchUp catch_up{context, marker};
+  LateScan late_scan{context, [this](FileId file) {
+                       pass_service.EndPasses(file, kAllOffsets);
+                       tracker.RequestReconciliation(file, context.loop.Now());
+                     }};
+  CatchUp catch_up{context, marker, late_scan};
   UnconfirmedFragments unconfirmed{context};
   WriterFence writer_fence{context};
   FragmentRevoker fragment_revoker{context, unconfirmed, writer_fence};
@@ -51,6 +55,7 @@ struct RedundancyManager::Components {
   PassService pass_service{
       context,
       catch_up,
+      late_scan,
       recovery,
       unconfirmed,
       writer_fence,

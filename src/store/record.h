@@ -66,6 +66,10 @@ enum class Variable : std::uint8_t {
   kRewrittenGeneration,  // Segments up to this generation are rewritten by file.
   kRebuildCopiedBytes,   // What the unfinished rebuilds of absent disks have stored here.
   kConfirmedVersion,     // This home's live fragments below this version have been in a group.
+  // From format version 9 on, for LateScan: the end of the log at a crash, and the peers that have
+  // been absent since, as bit `id % 64`.
+  kUnscannedPosition,
+  kUnscannedPeerMask,
 };
 
 struct SetVariable {

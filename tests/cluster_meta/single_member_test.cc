@@ -134,6 +134,38 @@ TEST_F(SingleEtcdMemberTest, AnEmptyDiskIsNeitherServedNorBackedUp) {
   EXPECT_TRUE(IsOk(WaitForLookup()));
 }
 
+// Two of three servers are rolled back with etcd, and confirm it. The third returns after its
+// failover and later changes, which have raised every revision above those on its disk.
+TEST(ReturningWitnessTest, ItRevealsALostChange) {
+  const TestCluster cluster({"--servers", "3"});
+  const std::vector<ProcessName> rolled_back_names = {Etcd(0), Server(1), Server(2)};
+  const auto get_copy_path = [&](ProcessName name) {
+    return cluster.GetDataDirectory(name) + ".copy";
+  };
+  cluster.Down();
+  for (const ProcessName name : rolled_back_names)
+    ASSERT_TRUE(
+        IsOk(RunCommand({"cp", "-a", cluster.GetDataDirectory(name), get_copy_path(name)})));
+  cluster.Up();
+  ASSERT_TRUE(IsOk(cluster.Run({"mkdir", "sf:/lost"})));
+  cluster.Down();
+  for (const ProcessName name : rolled_back_names) {
+    cluster.WipeDisk(name);
+    std::filesystem::rename(get_copy_path(name), cluster.GetDataDirectory(name));
+    cluster.Start(name);
+  }
+  cluster.Start(Meta(0));
+  Arguments make_directories = {"mkdir"};
+  for (int index = 0; index < 300; ++index)
+    make_directories.push_back(fmt::format("sf:/{}", index));
+  ASSERT_TRUE(IsOk(cluster.Run(make_directories)));
+  ASSERT_TRUE(
+      WaitUntil([&] { return cluster.GetStatus()["servers"][0]["state"] == "failed-over"; }));
+  cluster.Start(Server(0));
+  EXPECT_TRUE(WaitUntil(
+      [&] { return cluster.ReadLog(Meta(0)).find("etcd was rolled back") != std::string::npos; }));
+}
+
 INSTANTIATE_TEST_SUITE_P(ServersCrash, SingleEtcdMemberTest, testing::Bool());
 
 }  // namespace

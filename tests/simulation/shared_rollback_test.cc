@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
 
 // Rollbacks whose witnesses are absent, or rolled back too.
@@ -37,6 +38,125 @@ void ReadAfterRollbackOfSharedArray() {
 TEST(KnownRollbackIssueTest, ARollbackOfASharedArrayIsDetectedBesideTheAbsentHolder) {
   EXPECT_NONFATAL_FAILURE(ReadAfterRollbackOfSharedArray(), "offset=0 holds zero");
 }
+
+// The server that is not rolled back has the write's commit record, but not its parity.
+void ReadAfterReturnOfCommitRecord() {
+  Scenario scenario({});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kUnit);
+  scenario.RunFor(3s);
+  std::vector<simulator::DriveContents> snapshots;
+  for (const auto& server : scenario.servers()) snapshots.push_back(server->drive().contents());
+  ServerNode& home = scenario.GetHome(file, 0);
+  const LogPosition position = home.store()->GetPosition();
+  scenario.Write(file, kUnit);
+  const auto witness = std::ranges::find_if(scenario.servers(), [&](const auto& server) {
+    return server->store()->GetPeerPosition(home.id()) > position &&
+           server->store()->GetMaxMemberPosition(home.id()) <= position;
+  });
+  ASSERT_NE(witness, scenario.servers().end());
+  for (const auto& server : scenario.servers()) {
+    server->CutPower();
+    if (server == *witness) continue;
+    server->ReplaceDrive(snapshots[server->id()]);
+    server->Start();
+  }
+  scenario.RunFor(1min);
+  (*witness)->Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  scenario.history.allowances().has_lost_data = true;
+  std::ignore = scenario.Run(scenario.client().Read(file, {kUnit}, kLongTimeout));
+}
+
+// See journal/bugs/skipped-holder-is-never-scanned.md.
+TEST(KnownRollbackIssueTest, AWriteWhoseParityIsRolledBackTooIsNotLostSilently) {
+  EXPECT_NONFATAL_FAILURE(ReadAfterReturnOfCommitRecord(), "offset=0 holds write");
+}
+
+// The parameters are `has_failover`, and the time for which the holder stays down.
+class SkippedHolderTest : public testing::TestWithParam<std::tuple<bool, Duration>> {
+ protected:
+  // Writes `extent`, and restarts all servers but its holder on snapshots from before that write.
+  void RollBackWrite(Extent extent) {
+    scenario_.Write(file_, {0, 3 * kStripeSize});
+    scenario_.RunFor(3s);
+    std::vector<simulator::DriveContents> snapshots;
+    for (const auto& server : scenario_.servers()) snapshots.push_back(server->drive().contents());
+    scenario_.Write(file_, extent);
+    const auto fragments = scenario_.Run(home_.store()->ListFragments(file_.id(), {}, 2));
+    const auto get_version = [](const StoredFragment& stored) {
+      return stored.entry.fragment.version;
+    };
+    const ServerId holder =
+        std::ranges::max(*fragments, {}, get_version).entry.fragment.holder_hint;
+    for (const auto& server : scenario_.servers()) {
+      server->CutPower();
+      if (server->id() == holder) continue;
+      server->ReplaceDrive(snapshots[server->id()]);
+      server->Start();
+    }
+    scenario_.RunFor(std::get<1>(GetParam()));
+  }
+
+  void StartHolder() {
+    for (const auto& server : scenario_.servers()) server->Start();
+    EXPECT_TRUE(scenario_.RunUntilHealthy());
+    scenario_.RunFor(5s);
+  }
+
+  Scenario scenario_{{.server_count = 5, .has_failover = std::get<0>(GetParam())}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ServerNode& home_ = scenario_.GetHome(file_, 0);
+};
+
+TEST_P(SkippedHolderTest, ItsParityRestoresTheWrite) {
+  RollBackWrite(kUnit);
+  StartHolder();
+  EXPECT_EQ(scenario_.Read(file_, kUnit, 1).size(), kUnit.size);
+  SF_EXPECT_OK(AuditProtection(scenario_));
+}
+
+TEST_P(SkippedHolderTest, TheScanOutlastsRestartsOfTheHome) {
+  RollBackWrite(kUnit);
+  for (int count = 0; count < 2; ++count) {
+    home_.CutPower();
+    home_.Start();
+    scenario_.RunFor(1min);
+  }
+  StartHolder();
+  EXPECT_EQ(scenario_.Read(file_, kUnit, 1).size(), kUnit.size);
+  EXPECT_EQ(home_.store()->GetVariable(Variable::kUnscannedPeerMask), 0);
+}
+
+TEST_P(SkippedHolderTest, AWriteThatItsParityCannotRestoreGivesEio) {
+  const Extent two_units = {0, 2 * kStripeSize};
+  scenario_.history.allowances().has_lost_data = true;
+  RollBackWrite(two_units);
+  StartHolder();
+  EXPECT_EQ(scenario_.Run(scenario_.client(1).Read(file_, {kUnit}, kLongTimeout)).status().code(),
+            EIO);
+  scenario_.Write(file_, two_units);
+  EXPECT_EQ(scenario_.Read(file_, two_units, 1).size(), two_units.size);
+}
+
+TEST_P(SkippedHolderTest, TheRestoredWriteReplacesNoLaterOne) {
+  RollBackWrite(kUnit);
+  const auto write = scenario_.Start(scenario_.client().Write(file_, {{100, 200}}, kLongTimeout));
+  scenario_.RunFor(5s);
+  StartHolder();
+  SF_EXPECT_OK(scenario_.Wait(write));
+  EXPECT_EQ(scenario_.Read(file_, kUnit, 1).size(), kUnit.size);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SkippedHolderTest,
+                         testing::Values(std::tuple(false, Duration(1min)),
+                                         std::tuple(true, Duration(1min)),
+                                         std::tuple(true, Duration(20min))),
+                         [](const auto& test) {
+                           if (!std::get<0>(test.param)) return "WithoutFailover";
+                           return std::get<1>(test.param) == 1min ? "BeforeRebuild"
+                                                                  : "AfterRebuild";
+                         });
 
 // The home also has a file that uses both absent servers. See journal/rollback-limits.md.
 TEST(KnownRollbackIssueTest, AFileWithoutTheTwoAbsentServersIsReadAfterAPowerLoss) {

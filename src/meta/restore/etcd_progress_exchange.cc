@@ -16,6 +16,7 @@ constexpr Duration kWitnessTimeout = 1s;
 constexpr Duration kFirstWitnessTimeout = 10s;
 // After it, the client learns which witnesses are silent, and repeats its call.
 constexpr Duration kMajorityTimeout = 1s;
+constexpr std::size_t kMaxListedChangeCount = 64;
 
 template <typename Predicate>
 Status MakeMajorityError(const WitnessSet& members, Predicate is_available,
@@ -51,6 +52,25 @@ void EtcdProgressExchange::Advance(const EtcdProgress& progress) {
   if (notification_.size() == 0) notification_.Spawn(NotifyOneServer());
 }
 
+std::vector<EtcdChange> EtcdProgressExchange::ListUncheckedChanges(std::uint64_t generation) {
+  // A restore has discarded the history of each earlier generation on purpose.
+  unchecked_changes_.erase(unchecked_changes_.lower_bound({cluster_id_, 0, 0}),
+                           unchecked_changes_.lower_bound({cluster_id_, generation, 0}));
+  std::vector<EtcdChange> changes;
+  for (const auto& [key, change] : unchecked_changes_) {
+    if (key.front() == cluster_id_ && change.generation == generation &&
+        changes.size() < kMaxListedChangeCount) {
+      changes.push_back(change);
+    }
+  }
+  return changes;
+}
+
+void EtcdProgressExchange::MarkChecked(const EtcdChange& change) {
+  const auto entry = unchecked_changes_.find({cluster_id_, change.generation, change.writer_id});
+  if (entry != unchecked_changes_.end() && entry->second <= change) unchecked_changes_.erase(entry);
+}
+
 // Only one server gets it early, so that the cost of a change does not grow with the cluster.
 Task<> EtcdProgressExchange::NotifyOneServer() {
   co_await SleepFor(loop_, kNotificationDelay);
@@ -77,6 +97,11 @@ void EtcdProgressExchange::AnnounceRollback(const RaftEntryId& entry) {
 
 Task<Result<ExchangeEtcdProgressReply>> EtcdProgressExchange::Exchange(
     SessionPtr session, ExchangeEtcdProgressRequest request) {
+  if (const EtcdChange& change = request.progress.last_change; change.revision != 0) {
+    EtcdChange& unchecked =
+        unchecked_changes_[{request.progress.cluster_id, change.generation, change.writer_id}];
+    unchecked = std::max(unchecked, change);
+  }
   MergeProgress(request.progress);
   const TimePoint deadline = loop_.Now() + kMaxReplyDelay;
   Witness& witness = witnesses_[request.server];

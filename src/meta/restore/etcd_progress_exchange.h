@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <list>
 #include <map>
 
@@ -27,6 +28,12 @@ class EtcdProgressExchange {
   void SetClusterId(std::uint64_t cluster_id);
   void Advance(const EtcdProgress& progress);
   const EtcdChange& last_change() const { return progress_.last_change; }
+  // The changes of `generation` that servers have reported, and that etcd may lack. A server's last
+  // change may be the only evidence of a rollback, and the reply replaces it with a later one. See
+  // specs/returning_witness.pml.
+  std::vector<EtcdChange> ListUncheckedChanges(std::uint64_t generation);
+  // etcd has `change`.
+  void MarkChecked(const EtcdChange& change);
   // Returns a committed entry of a rolled-back etcd. If its term is that of the current members'
   // last entry, it first starts another one, since the two logs would look alike.
   Task<Result<RaftEntryId>> GetDistinctEntry();
@@ -90,6 +97,8 @@ class EtcdProgressExchange {
   bool is_progress_sent_ = true;  // Some server has got the entry of `progress_`.
   std::list<DelayedReply> delayed_replies_;  // Oldest first.
   std::map<ServerId, Witness> witnesses_;
+  // The latest one for each cluster id, generation and writer id.
+  std::map<std::array<std::uint64_t, 3>, EtcdChange> unchecked_changes_;
   Revision view_revision_ = 0;
   WitnessRecord record_;
   EtcdChange record_version_;

@@ -97,6 +97,9 @@ Task<Status> RollbackGuard::Poll() {
                                          {kNextFileIdKey},
                                          {kWitnessesKey}});
   }
+  const std::vector<EtcdChange> server_changes = exchange_.ListUncheckedChanges(generation_);
+  for (const EtcdChange& reported : server_changes)
+    read.reads.push_back({kWriters.GetKey(reported.writer_id)});
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(std::move(read)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
   SF_CO_ASSIGN_OR_RETURN(const auto writer, DecodeStored<Marker>(result.ranges[1]));
@@ -114,6 +117,8 @@ Task<Status> RollbackGuard::Poll() {
                              stored.value.generation, generation_),
                  {{kRollbackKey, stored.revision}});
   }
+  SF_CO_RETURN_IF_ERROR(
+      CheckServerChanges(server_changes, std::span(result.ranges).last(server_changes.size())));
   if (change.generation == generation_ && writer.revision < change.revision) {
     NoteRollback(
         fmt::format("it lacks the change at revision={}, which a metadata service has seen",
@@ -150,11 +155,27 @@ Task<Status> RollbackGuard::Poll() {
     for (const KeyValue& next_id : result.ranges[8].entries)
       floor_revision = next_id.creation_revision;
     for (const KeyValue& floor : result.ranges[7].entries) floor_revision = floor.revision;
-    SF_CO_ASSIGN_OR_RETURN(const auto witnesses, DecodeStored<WitnessRecord>(result.ranges.back()));
+    SF_CO_ASSIGN_OR_RETURN(const auto witnesses, DecodeStored<WitnessRecord>(result.ranges[9]));
     CountRenewals(witnesses.value, result.ranges[4].entries, result.ranges[5].entries,
                   result.ranges[6].entries, floor_revision);
   }
   co_return Status();
+}
+
+Status RollbackGuard::CheckServerChanges(const std::vector<EtcdChange>& changes,
+                                         std::span<const RangeResult> writer_ranges) {
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const EtcdChange& change = changes[index];
+    SF_ASSIGN_OR_RETURN(const auto writer, DecodeStored<Marker>(writer_ranges[index]));
+    if (writer.revision >= change.revision) {
+      exchange_.MarkChecked(change);
+    } else if (change.generation == generation_) {
+      NoteRollback(fmt::format("it lacks the change at revision={}, which a server has seen",
+                               change.revision),
+                   {{kWriters.GetKey(change.writer_id), writer.revision}});
+    }
+  }
+  return {};
 }
 
 Status RollbackGuard::CheckConfirmed() const {

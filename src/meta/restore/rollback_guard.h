@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "meta/key_value/operation.h"
@@ -54,6 +55,9 @@ class RollbackGuard final : public KeyValueStore {
 
  private:
   void NoteResult(const TransactionResult& result);
+  // Notes a rollback if etcd lacks one of `changes`. `writer_ranges` has the key of each writer.
+  Status CheckServerChanges(const std::vector<EtcdChange>& changes,
+                            std::span<const RangeResult> writer_ranges);
   void WithdrawConfirmation();
   // Sets `start_revision_`, unless the write fails.
   Task<> WriteStartMarker();

@@ -30,9 +30,10 @@ bool MayHaveHadActingOwner(const RedundancyContext& context) {
 
 }  // namespace
 
-CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
+CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker, LateScan& late_scan)
     : context_(context),
       marker_(marker),
+      late_scan_(late_scan),
       has_returned_(MayHaveHadActingOwner(context)),
       losses_(context, has_returned_, std::bind_front(&CatchUp::RescanPeers, this)),
       applier_(context, has_returned_, [this] { losses_.RescanAbsentPeers(); }),
@@ -266,6 +267,11 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, co_await losses_.CheckScanNeeded(peer));
     if (!needs_scan) {
       const ServerInfo info = *context_.peers.view().FindServer(peer);
+      // The peers of a stale or returning disk also list fragments that it frees in its repair.
+      if (!context_.HasStaleDisk() && !has_returned_ && !info.shard.is_rebuilt &&
+          context_.settings.redundancy == Redundancy::kParity) {
+        late_scan_.AddPeer(peer);
+      }
       if (!info.shard.is_rebuilt || !info.deferred_loss) break;
       co_return co_await losses_.AddLossyPeer(peer, *info.deferred_loss, timeout);
     }

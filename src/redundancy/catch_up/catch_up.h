@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/peer_messages.h"
+#include "redundancy/catch_up/late_scan.h"
 #include "redundancy/catch_up/lost_events.h"
 #include "redundancy/catch_up/peer_losses.h"
 #include "redundancy/catch_up/scan_applier.h"
@@ -17,7 +18,7 @@ namespace stripeflow {
 class CatchUp {
  public:
   // Does nothing without a PendingRepair.
-  CatchUp(RedundancyContext& context, DamageMarker& marker);
+  CatchUp(RedundancyContext& context, DamageMarker& marker, LateScan& late_scan);
 
   bool IsCaughtUp() const { return unscanned_peers_.empty(); }
   bool LacksSpace() const { return applier_.IsDiskFull() && !IsCaughtUp(); }
@@ -62,6 +63,7 @@ class CatchUp {
 
   RedundancyContext& context_;
   DamageMarker& marker_;
+  LateScan& late_scan_;
   // The shard may have had an acting owner, so peers may have fragments that this disk never had.
   const bool has_returned_;
   PeerLosses losses_;

@@ -29,11 +29,12 @@ SharedBytes MakePlaceholderParity(const ParityGroup& group) {
 
 }  // namespace
 
-PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-                         UnconfirmedFragments& unconfirmed, WriterFence& writer_fence,
-                         FreeHandler on_free, CopyHandler on_copy)
+PassService::PassService(RedundancyContext& context, CatchUp& catch_up, const LateScan& late_scan,
+                         FragmentRecovery& recovery, UnconfirmedFragments& unconfirmed,
+                         WriterFence& writer_fence, FreeHandler on_free, CopyHandler on_copy)
     : context_(context),
       catch_up_(catch_up),
+      late_scan_(late_scan),
       recovery_(recovery),
       unconfirmed_(unconfirmed),
       on_free_(std::move(on_free)),
@@ -79,7 +80,7 @@ Status PassService::CheckToken(const PassToken& token) const {
   for (const Dependency& dependency : token.dependencies) {
     SF_RETURN_IF_ERROR(context_.peers.CheckFence(dependency));
   }
-  return {};
+  return late_scan_.CheckPass(token.dependencies);
 }
 
 Task<Result<PinReply>> PassService::HandlePin(PinRequest request) {

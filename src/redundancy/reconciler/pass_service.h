@@ -22,9 +22,9 @@ class PassService {
   // Called for each trimmed copy, which may still have dead bytes.
   using CopyHandler = Function<void(FileId, const FragmentKey&)>;
 
-  PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-              UnconfirmedFragments& unconfirmed, WriterFence& writer_fence, FreeHandler on_free,
-              CopyHandler on_copy);
+  PassService(RedundancyContext& context, CatchUp& catch_up, const LateScan& late_scan,
+              FragmentRecovery& recovery, UnconfirmedFragments& unconfirmed,
+              WriterFence& writer_fence, FreeHandler on_free, CopyHandler on_copy);
 
   // Call right before appending a client's fragment. One that is resent after a restart of its home
   // is no longer fenced (see WindowFragment). Returns kRetryError while a pass is freeing it.
@@ -65,6 +65,7 @@ class PassService {
 
   RedundancyContext& context_;
   CatchUp& catch_up_;
+  const LateScan& late_scan_;
   FragmentRecovery& recovery_;
   UnconfirmedFragments& unconfirmed_;
   FreeHandler on_free_;

@@ -347,6 +347,41 @@ TEST_F(HiddenEtcdRollbackTest, AChangeThatALookupHasShownDoesNotVanish) {
   test::ExpectKnownFailure(code, /*failure=*/ENOENT, /*success=*/ETIMEDOUT);
 }
 
+// The witness takes over the service's later change before it registers, so only its first exchange
+// has the evidence.
+TEST_F(HiddenEtcdRollbackTest, AReturningWitnessRevealsTheLossAfterLaterChanges) {
+  ASSERT_EQ(LookUpAfterRollback(10ms, [this] { EXPECT_EQ(CreateDirectory(), 0); }), ENOENT);
+  const EtcdChange lost_change = saved_changes_[0];
+  saved_changes_.assign(3, {});
+  for (const ServerId server : {1, 2}) tasks_.Spawn(ExchangeProgress(server, 10ms));
+  for (int index = 0; saved_changes_[1] <= lost_change; ++index)
+    ASSERT_TRUE(Create(fmt::format("/{}", index), FileType::kDirectory).ok());
+  const ExchangeEtcdProgressRequest request{
+      {.cluster_id = GetView().settings.cluster_id, .last_change = lost_change}, 0};
+  ASSERT_GT(test::GetValue(Call(request)).progress.last_change, lost_change);
+  simulator_.RunFor(1s);
+  const Status status = LookUp("/new").status();
+  EXPECT_EQ(status.code(), ETIMEDOUT);
+  EXPECT_NE(status.message().find("etcd was rolled back"), std::string::npos) << status.message();
+}
+
+TEST_F(WitnessQuorumTest, AnOldChangeOfAReturningWitnessIsNoRollback) {
+  StartWitnesses({10ms, 10ms, 10ms});
+  ASSERT_EQ(CreateDirectory(), 0);
+  const EtcdChange change = std::ranges::max(saved_changes_);
+  RestartServices();
+  ASSERT_TRUE(Create("/later", FileType::kDirectory).ok());
+  const std::uint64_t cluster_id = GetView().settings.cluster_id;
+  const EtcdChange foreign_change = {change.generation, change.revision, change.writer_id + 1};
+  for (const EtcdProgress& progress :
+       {EtcdProgress{.cluster_id = cluster_id, .last_change = change},
+        EtcdProgress{.cluster_id = cluster_id + 1, .last_change = foreign_change}}) {
+    EXPECT_TRUE(Call(ExchangeEtcdProgressRequest{progress, 3}).ok());
+  }
+  simulator_.RunFor(1s);
+  EXPECT_TRUE(LookUp("/new").ok());
+}
+
 // The silent servers could be the four that have saved the last change.
 TEST_F(WitnessQuorumTest, ExpiredWitnessesCountAsSilent) {
   StartWitnesses(std::vector<Duration>(10, 10ms));
