@@ -10,6 +10,9 @@
 Until that scan, the home refuses passes that use the peer's disk, since they would free the group. `specs/late_scan.pml` verifies that (485 states), and fails with each of five weakenings.
 With format version 9, two variables keep the pending scans across restarts.
 
+The peer may have only a commit record, which proves the rollback but does not name the bytes. With format version 9, the home therefore also asks for a position past the end of its log.
+On either evidence, it logs an error, and `cluster status` and `doctor` report a problem until it restarts.
+
 | Option | Verdict |
 |---|---|
 | Scan from the stable position, which needs no new variable | Not built. It lists 15 minutes of intact writes after every such crash, including fragments that the home has freed since. |
@@ -17,12 +20,12 @@ With format version 9, two variables keep the pending scans across restarts.
 | Restart as a stale disk | Not built. Two such servers mark all their older bytes as damaged, including those written since the crash. |
 | Mark files as damaged on any late evidence | Not built. The evidence may be the parity of a write that was never acknowledged, beside one rolled-back disk. |
 
-**Cost.** Counted: one call from each home that has skipped the peer, and two records. If the peer has stored a new group of that home by then, it also lists its groups in recent files. Passes with the peer wait for that.
+**Cost.** Counted: two calls to the peer and one to a metadata service from each home that has skipped it, and four records. `cluster status` makes one more call to each server. If the peer has stored a new group of that home by then, it also lists its groups in recent files. Passes with the peer wait for that.
 
 **Limits.**
 
 - Reads miss the write while the holder is absent.
-- A write whose parity was rolled back too stays lost. The home logs the rollback only if the returning peer has the parity of another one.
+- A write whose parity was rolled back too reads as its old value for good. It is not even reported if no returning peer has a record from after the snapshot, or if that peer did not restart and has already stored a later position.
 - Before format version 9, a restart of the home after its repair ends the pending scans. From then on, only those of its latest crash outlast a restart.
 
-**Tests.** `SkippedHolderTest` and `KnownRollbackIssueTest.AWriteWhoseParityIsRolledBackTooIsNotLostSilently`.
+**Tests.** `SkippedHolderTest`, `LateScanTest` and `KnownRollbackIssueTest.AWriteWhoseParityIsRolledBackTooGivesEio`.

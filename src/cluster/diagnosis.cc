@@ -16,6 +16,7 @@
 #include "cluster/damaged_files.h"
 #include "cluster/file_diagnosis.h"
 #include "cluster/protection.h"
+#include "cluster/rollback_diagnosis.h"
 #include "config/toml_file.h"
 #include "config/units.h"
 #include "protocol/lost_domains.h"
@@ -315,6 +316,7 @@ std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterS
   CheckMetadataSpace(monitor, findings);
   CheckBlockedFiles(monitor, snapshot, findings);
   CheckDamage(monitor, snapshot, findings);
+  CheckRollbacks(monitor, snapshot, kProbeTimeout, findings);
   CheckServerSets(monitor, snapshot, kProbeTimeout, findings);
   return findings;
 }

@@ -33,6 +33,7 @@
 #include "protocol/rebalance_messages.h"
 #include "protocol/rebuild_messages.h"
 #include "protocol/relay_messages.h"
+#include "protocol/rollback_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/size_batch_messages.h"
 #include "protocol/size_watch_messages.h"
@@ -58,7 +59,7 @@ using ServerRequests = std::tuple<
     SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest,
     ReleaseBufferedVersionRequest, FenceChangesRequest, StartRebuildRequest, SaveSnapshotRequest,
     GetSupportedFormatsRequest, GuaranteeRequest, RevokeGuaranteeRequest,
-    RecallableSizeBatchRequest, SizeLeaseRecall>;
+    RecallableSizeBatchRequest, SizeLeaseRecall, CheckLogEndRequest, GetRollbackRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests = std::tuple<

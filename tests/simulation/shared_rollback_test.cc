@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "protocol/rollback_messages.h"
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
 
@@ -8,6 +9,13 @@ namespace stripeflow::simulation {
 namespace {
 
 constexpr Extent kUnit = {0, kStripeSize};
+
+bool ReportsRollback(Scenario& scenario, ServerNode& server) {
+  const auto reply =
+      scenario.Run(scenario.CallServer(server, GetRollbackRequest(), TimePoint::max()));
+  SF_EXPECT_OK(reply);
+  return reply.ok() && reply->is_rolled_back;
+}
 
 // All disks but the holder's return to a snapshot from just before a write, and the holder stays
 // down. etcd is intact and available throughout.
@@ -62,15 +70,41 @@ void ReadAfterReturnOfCommitRecord() {
     server->Start();
   }
   scenario.RunFor(1min);
+  EXPECT_FALSE(ReportsRollback(scenario, home));
   (*witness)->Start();
   ASSERT_TRUE(scenario.RunUntilHealthy());
+  scenario.RunFor(5s);
+  EXPECT_TRUE(ReportsRollback(scenario, home));
   scenario.history.allowances().has_lost_data = true;
   std::ignore = scenario.Run(scenario.client().Read(file, {kUnit}, kLongTimeout));
 }
 
-// See journal/bugs/skipped-holder-is-never-scanned.md.
-TEST(KnownRollbackIssueTest, AWriteWhoseParityIsRolledBackTooIsNotLostSilently) {
+// The rollback is reported, but the read succeeds. See
+// journal/bugs/skipped-holder-is-never-scanned.md.
+TEST(KnownRollbackIssueTest, AWriteWhoseParityIsRolledBackTooGivesEio) {
   EXPECT_NONFATAL_FAILURE(ReadAfterReturnOfCommitRecord(), "offset=0 holds write");
+}
+
+TEST(LateScanTest, APowerLossDuringWritesIsNoRollback) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Scenario scenario({.server_count = 5, .has_failover = seed % 2 == 0}, seed);
+    TrackedFile& file = scenario.CreateFile();
+    scenario.Write(file, {0, 8 * kStripeSize});
+    const auto write =
+        scenario.Start(scenario.client().Write(file, {{100, 64 * kStripeSize}}, kLongTimeout));
+    scenario.RunFor(seed * 500us);
+    for (const auto& server : scenario.servers()) {
+      server->CutPower();
+      if (server->id() != 0) server->Start();
+    }
+    scenario.RunFor(30s);
+    scenario.servers()[0]->Start();
+    std::ignore = scenario.Wait(write);  // Without failover, it outlasts its version.
+    ASSERT_TRUE(scenario.RunUntilHealthy());
+    scenario.RunFor(5s);
+    for (const auto& server : scenario.servers())
+      EXPECT_FALSE(ReportsRollback(scenario, *server)) << "seed=" << seed;
+  }
 }
 
 // The parameters are `has_failover`, and the time for which the holder stays down.
@@ -114,6 +148,7 @@ TEST_P(SkippedHolderTest, ItsParityRestoresTheWrite) {
   StartHolder();
   EXPECT_EQ(scenario_.Read(file_, kUnit, 1).size(), kUnit.size);
   SF_EXPECT_OK(AuditProtection(scenario_));
+  EXPECT_TRUE(ReportsRollback(scenario_, home_));
 }
 
 TEST_P(SkippedHolderTest, TheScanOutlastsRestartsOfTheHome) {

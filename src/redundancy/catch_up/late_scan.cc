@@ -11,7 +11,6 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kViewCheckInterval = kHeartbeatInterval / 4;
-constexpr std::uint32_t kVariableFormatVersion = 9;
 
 std::uint64_t GetPeerBit(ServerId peer) { return std::uint64_t{1} << (peer % 64); }
 
@@ -20,6 +19,7 @@ std::uint64_t GetPeerBit(ServerId peer) { return std::uint64_t{1} << (peer % 64)
 LateScan::LateScan(RedundancyContext& context, MissingFragmentHandler on_missing_fragments)
     : context_(context),
       on_missing_fragments_(std::move(on_missing_fragments)),
+      reporter_(context),
       formats_(context.meta) {
   const std::uint64_t peer_mask = context.store.GetVariable(Variable::kUnscannedPeerMask);
   if (peer_mask == 0) return;
@@ -61,7 +61,9 @@ Task<> LateScan::ScanAfterReturn(ServerId peer) {
     co_await SleepFor(context_.loop, kViewCheckInterval);
     co_await RetryUntilDone(context_, fmt::format("the late scan of server={}", peer), scan_pages);
   }
-  pending_scans_.erase(peer);
+  const LogPosition log_end = pending_scans_.extract(peer).mapped().position;
+  const auto check_log_end = [&] { return reporter_.CheckLogEnd(peer, log_end); };
+  co_await RetryUntilDone(context_, fmt::format("the query of server={}", peer), check_log_end);
 }
 
 Task<Status> LateScan::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor) {
@@ -114,14 +116,15 @@ Task<Status> LateScan::AddMissingFragments(ServerId peer, const ScannedFile& sca
   context_.host.AnnounceChange(file);
   for (const Extent range : CoverExtents(ranges)) context_.host.SendPageNotices(file, range);
   SF_CO_RETURN_IF_ERROR(status);
+  // The catch-up is about to find them too.
+  if (context_.repair.has_lost_records() || context_.GetShardState().has_returned)
+    co_return Status();
   // A dead fragment proves no loss: it may have been freed before a late group listed it.
   for (const FragmentKey& key : keys) {
     SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
     if (!is_live) continue;
-    spdlog::error(
-        "this disk was rolled back: it lacks data of file={} that server={} lists. Reads may have "
-        "missed that data, and other writes from just before the last crash may be lost",
-        file, peer);
+    spdlog::warn("this disk lacks data of file={} that server={} lists", file, peer);
+    reporter_.ReportRollback(peer);
     break;
   }
   co_return Status();
@@ -139,7 +142,7 @@ Task<> LateScan::SavePendingScans() {
     if (position == context_.store.GetVariable(Variable::kUnscannedPosition) &&
         peer_mask == context_.store.GetVariable(Variable::kUnscannedPeerMask)) {
       if (pending_scans_.empty()) break;
-    } else if (formats_.IsActive(kVariableFormatVersion)) {
+    } else if (formats_.IsActive(kRollbackFormatVersion)) {
       std::vector<Record> records;
       records.emplace_back(SetVariable{Variable::kUnscannedPosition, position});
       records.emplace_back(SetVariable{Variable::kUnscannedPeerMask, peer_mask});

@@ -4,6 +4,7 @@
 
 #include "meta_client/format_gate.h"
 #include "protocol/peer_messages.h"
+#include "redundancy/catch_up/rollback_reporter.h"
 #include "redundancy/context.h"
 
 namespace stripeflow {
@@ -43,6 +44,7 @@ class LateScan {
 
   RedundancyContext& context_;
   MissingFragmentHandler on_missing_fragments_;
+  RollbackReporter reporter_;
   FormatGate formats_;
   std::map<ServerId, ScanRange> pending_scans_;
   TaskScope scans_;
