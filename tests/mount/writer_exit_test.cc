@@ -143,6 +143,36 @@ TEST_F(StalledBufferTest, TheStalledBufferedWritesOfATerminatedProcessFail) {
   ExpectDroppedWrite();
 }
 
+// The last thread to exit closes the descriptors.
+TEST_F(StalledBufferTest, AProcessEndsAfterSigtermIfItsOtherThreadsBlockThatSignal) {
+  ChildProcess writer([&] {
+    WriteAt(file_, 0, "late");
+    sigset_t signals;
+    ::sigfillset(&signals);
+    ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    for (int count = 0; count < 16; ++count) std::thread(::pause).detach();
+    ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+    return ::kill(::getpid(), SIGTERM);
+  });
+  EXPECT_EQ(writer.Wait(), 128 + SIGTERM);
+  ExpectDroppedWrite();
+}
+
+TEST_F(StalledBufferTest, AProcessThatExitsWithABlockedSignalKeepsItsWrites) {
+  ChildProcess writer([&] {
+    WriteAt(file_, 0, "text");
+    sigset_t signals;
+    ::sigfillset(&signals);
+    ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    ::kill(::getpid(), SIGTERM);
+    return SIGTERM;
+  });
+  EXPECT_EQ(writer.Wait(2s), -1);
+  cluster().Resume(parity_server_);
+  EXPECT_EQ(writer.Wait(), SIGTERM);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
+}
+
 // The two writes usually share a batch. Otherwise only that of the killed process fails.
 TEST_F(StalledBufferTest, AKilledProcessLeavesTheWritesOfOthersInItsBatch) {
   WriteAt(survivor_, 0, "text");

@@ -1,5 +1,6 @@
 #include "fuse/callers/caller.h"
 
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -33,13 +34,28 @@ std::vector<std::string> ReadStatFields(pid_t thread_id) {
   return {std::istream_iterator<std::string>(fields), {}};
 }
 
+bool HasDescriptorTable(const std::string& status) {
+  return std::strtoull(FindField(status, "FDSize").c_str(), nullptr, 10) != 0;
+}
+
+// Returns the bit of the signal that has ended an exiting thread, or 0. It needs ptrace access.
+std::uint64_t ReadExitSignalMask(pid_t thread_id) {
+  constexpr std::size_t kExitStatusIndex = 49;
+  const std::vector<std::string> fields = ReadStatFields(thread_id);
+  const int status = fields.size() > kExitStatusIndex ? std::stoi(fields[kExitStatusIndex]) : 0;
+  return WIFSIGNALED(status) ? std::uint64_t{1} << (WTERMSIG(status) - 1) : 0;
+}
+
 }  // namespace
 
 std::optional<SignalSet> ReadPendingSignals(pid_t thread_id, std::uint64_t deferred_signals) {
   const Result<std::string> status = ReadStatus(thread_id);
   if (!status.ok()) return std::nullopt;
-  std::uint64_t pending = (ParseMask(*status, "SigPnd") | ParseMask(*status, "ShdPnd")) &
-                          (~ParseMask(*status, "SigBlk") | deferred_signals);
+  const std::uint64_t queued = ParseMask(*status, "SigPnd") | ParseMask(*status, "ShdPnd");
+  std::uint64_t pending = queued & (~ParseMask(*status, "SigBlk") | deferred_signals);
+  // The last thread of a process closes its descriptors, even if it blocks the fatal signal.
+  if (pending != queued && !HasDescriptorTable(*status))
+    pending |= queued & ReadExitSignalMask(thread_id);
   // The kernel adds SIGKILL by itself for a fatal signal, unless that dumps core. A thread that is
   // exiting has taken its SIGKILL, but the signal itself stays pending.
   const SignalSet unhandled(pending & ~ParseMask(*status, "SigCgt") &
@@ -65,7 +81,7 @@ std::optional<Privileges> ReadPrivileges(pid_t thread_id) {
 bool IsThreadExiting(pid_t thread_id) {
   // The flags in /proc/PID/stat need a lock that exec holds while it closes descriptors.
   const Result<std::string> status = ReadStatus(thread_id);
-  return !status.ok() || std::strtoull(FindField(*status, "FDSize").c_str(), nullptr, 10) == 0;
+  return !status.ok() || !HasDescriptorTable(*status);
 }
 
 std::optional<int> ReadLastCpu(pid_t thread_id) {
