@@ -45,6 +45,31 @@ class GuardedMountFixture : public MountFixture {
   }
 };
 
+// Every mount is in this state until it has probed the kernel.
+class UnprobedAsyncRingTest : public GuardedMountFixture {
+ protected:
+  void SetUp() override {
+    if (!SupportsAsyncIo()) GTEST_SKIP() << "--async-io needs root";
+    if (!HasKernelVersion(6, 12)) GTEST_SKIP() << "this kernel does not poll before an attempt";
+    GuardedMountFixture::SetUp();
+  }
+  Arguments GetMountArguments() const override { return {"--async-io"}; }
+};
+
+TEST_F(UnprobedAsyncRingTest, AWriteSurvivesTheReuseOfItsSlot) {
+  Ring ring(1);
+  const std::string text = GenerateText(32, 1);
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
+  for (off_t offset = 0; offset < std::ssize(text); ++offset) {
+    ASSERT_EQ(::lseek(file.get(), offset, SEEK_SET), offset);
+    ring.Submit({MakeRingEntry(IORING_OP_WRITE, file.get(), offset, {&text[offset], 1})});
+    ring.ClearSlots();
+    EXPECT_THAT(ring.WaitForResults(), ElementsAre(1));
+  }
+  EXPECT_EQ(WriteWith(kRing, file, kFileOffset, "x"sv), -EIO);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), text);
+}
+
 // The parameters are the flags of the descriptor and those of the submission entries.
 class DirectRingTest : public GuardedMountFixture,
                        public ::testing::WithParamInterface<std::tuple<int, int>> {

@@ -83,7 +83,9 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
   const bool polls_first = shard.mount().rings().PollsBeforeAttempts(request.flags);
   // The kernel continues no asynchronous call, and the thread's polls and requests are not in turn.
   request.may_be_asynchronous = shard.mount().async_io() != nullptr;
-  const SavedSnapshot saved = polls_first ? FindSnapshot(request) : SavedSnapshot();
+  // A snapshot shows that the kernel polls, also before or without a result of ProbeKernel.
+  const SavedSnapshot saved =
+      (request.flags & O_NONBLOCK) == 0 ? FindSnapshot(request) : SavedSnapshot();
   RingCallTracker::RequestContext context{.follows_attempt_poll =
                                               saved.first_request_id >= request.id};
   if (!request.may_be_asynchronous) {
