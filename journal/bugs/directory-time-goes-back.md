@@ -17,4 +17,4 @@ At that rate, 20,000 ranks with a file each would need 108 s, which is more than
 **Not built.** The creates of one batch could share the comparison, so that only batches conflict. A key for each service needs a new etcd format, and every lookup of a directory would read them all.
 etcd could keep the larger value in a nested transaction, but a create would then leave the time unchanged, and the services' caches would not know the stored value.
 
-**Test.** `tests/known_issues/directory_time_goes_back.py` expects the failure.
+**Test.** `NamespaceTest.ConcurrentCreatesThroughTwoServicesLeaveTheLatestDirectoryTime` expects the failure in the simulator. It replaced a script that showed it in 1 of 5 runs.

@@ -21,4 +21,4 @@ So the release of an orphan now waits until the inode is gone, and an open meanw
 **Second fix.** While the kernel's link count is not 0, an inotify watch keeps the inode, and so the file. A model-run test of the first fix showed that for 20 of 20 files that were truncated after their unlink.
 The mount had answered its own barrier with a record from before the unlink. Its replies to itself now have no link either.
 
-**Test.** `OrphanTest.LivesUntilTheCloseOfADescriptorWithoutAHandle` and `IsDeletedDespiteAnInotifyWatch*`. On older kernels, `tests/known_issues/path_descriptor_of_unlinked_file_is_stale.py` expects the failure.
+**Test.** `OrphanTest.LivesUntilTheCloseOfADescriptorWithoutAHandle` and `IsDeletedDespiteAnInotifyWatch*`. `tests/known_issues/path_descriptor_of_unlinked_file_is_stale.py` expects the failure for `stripeflow rm -r`, and on older kernels for `unlink`.

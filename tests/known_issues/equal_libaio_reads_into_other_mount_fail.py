@@ -10,7 +10,7 @@ import mmap
 import os
 import struct
 
-from cluster_harness import call_kernel, run_main
+from cluster_harness import call_kernel, run_main, skip_test
 from mount_support import HAS_SHARED_MAPPINGS, IS_CONTROL, PAGE_SIZE, MountCluster, write_file
 
 IO_SETUP, IO_GETEVENTS, IO_SUBMIT = 206, 208, 209
@@ -18,7 +18,7 @@ IO_SETUP, IO_GETEVENTS, IO_SUBMIT = 206, 208, 209
 
 def main():
     if not HAS_SHARED_MAPPINGS:
-        return True, "shared mappings need Linux 6.9"
+        skip_test("shared mappings need Linux 6.9")
     with MountCluster() as cluster:
         paths = [f"{cluster.mount(name)}/{name}" for name in ("source", "target")]
         for path in paths:

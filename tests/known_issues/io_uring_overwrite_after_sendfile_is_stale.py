@@ -8,11 +8,13 @@ Control: there is no sendfile.
 import ctypes as C
 import os
 
-from cluster_harness import IoUring, format_result, run_main
-from mount_support import IS_CONTROL, MountCluster
+from cluster_harness import IoUring, format_result, run_main, skip_test
+from mount_support import HAS_SHARED_MAPPINGS, IS_CONTROL, MountCluster
 
 
 def main():
+    if not HAS_SHARED_MAPPINGS:
+        skip_test("the bug needs the backing files of Linux 6.9")
     with MountCluster() as cluster:
         first = os.open(cluster.mount("first") + "/file", os.O_RDWR | os.O_CREAT)
         second = os.open(cluster.mount("second") + "/file", os.O_WRONLY)

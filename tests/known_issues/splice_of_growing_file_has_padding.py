@@ -10,7 +10,7 @@ import mmap
 import os
 import time
 
-from cluster_harness import run_main
+from cluster_harness import run_main, skip_test
 from mount_support import IS_CONTROL, PAGE_SIZE, MountCluster
 
 READER_COUNT = 4
@@ -38,7 +38,9 @@ def main():
         while not has_padding[0] and time.monotonic() < deadline:
             size += os.write(writer, b"x")
             time.sleep(0.03)
-        return not has_padding[0], f"has_padding={has_padding[0]} at size={size}"
+    if not has_padding[0]:
+        skip_test("no preemption hit the race, which a test cannot force")
+    return False, f"the page had padding at size={size}"
 
 
 run_main(main)

@@ -7,7 +7,7 @@ import ctypes
 import mmap
 import os
 
-from cluster_harness import libc, run_main
+from cluster_harness import libc, run_main, skip_test
 from mount_support import HAS_SHARED_MAPPINGS, IS_CONTROL, MountCluster, read_file, write_file
 
 SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
@@ -15,7 +15,7 @@ SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 
 def main() -> tuple[bool, str]:
     if not HAS_SHARED_MAPPINGS:
-        return True, "shared mappings need Linux 6.9"
+        skip_test("shared mappings need Linux 6.9")
     with MountCluster() as cluster:
         writer, reader = cluster.mount("writer"), cluster.mount("reader")
         write_file(writer + "/file", b"old")

@@ -7,7 +7,7 @@ import mmap
 import os
 import signal
 
-from cluster_harness import run_main
+from cluster_harness import run_main, skip_test
 from mount_support import HAS_SHARED_MAPPINGS, IS_CONTROL, MountCluster, write_file
 
 EXPECTED_TIME = 1000
@@ -15,7 +15,7 @@ EXPECTED_TIME = 1000
 
 def main() -> tuple[bool, str]:
     if not HAS_SHARED_MAPPINGS:
-        return True, "shared mappings need Linux 6.9"
+        skip_test("shared mappings need Linux 6.9")
     with MountCluster() as cluster:
         path, other_path = (cluster.mount(name) + "/file" for name in "ab")
         write_file(path, b"old")

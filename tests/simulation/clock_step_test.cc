@@ -10,6 +10,11 @@ constexpr Extent kWholeFile = {0, 40 * kStripeSize};
 
 class FileTimeTest : public RedundancyTest {
  protected:
+  explicit FileTimeTest(std::uint32_t server_count = 4)
+      : scenario_({.server_count = server_count, .redundancy = GetParam()}) {
+    config_.server_count = server_count;
+  }
+
   void SetClockOffsets(Duration offset) {
     for (Node* node : scenario_.ListNodes()) node->SetClockOffset(offset);
   }
@@ -75,8 +80,14 @@ class FileTimeTest : public RedundancyTest {
     SetClockOffsets(0s);
   }
 
-  Scenario scenario_{config_};
+  Scenario scenario_;
   TrackedFile& file_ = scenario_.CreateFile();
+};
+
+// With parity, two writes to a file with four servers always have a server in common.
+class WideFileTimeTest : public FileTimeTest {
+ protected:
+  WideFileTimeTest() : FileTimeTest(8) {}
 };
 
 TEST_P(FileTimeTest, AWriteToEachServerAdvancesTheTimesAfterABackwardStep) {
@@ -132,16 +143,22 @@ TEST_P(FileTimeTest, AWriteAdvancesATimeThatWasReportedBeforeTheStep) {
   EXPECT_GT(GetTimes(), before);
 }
 
-TEST_P(FileTimeTest, AWriteAdvancesATimeThatIsSlightlyAhead) {
+TEST_P(WideFileTimeTest, AWriteAdvancesATimeThatIsSlightlyAhead) {
   const auto get_write_time = [&] { return OpenFile(0)->write_time_ns; };
   const EngineFilePtr file = OpenFile(1);
-  SetClockOffsets(150ms);
-  SampleClock(0);
-  WriteByte(0, OpenFile(0), kWholeFile.size);
-  const std::int64_t time_ns = get_write_time();
-  SetClockOffsets(0s);
-  WriteByte(1, file, FindDistantOffset());
-  test::ExpectKnownFailure(get_write_time() > time_ns, /*failure=*/false, /*success=*/true);
+  // A write misses the later time only if it uses none of the servers that have logged it.
+  bool has_advanced = true;
+  for (std::uint64_t index = 0; index < 4 * config_.server_count && has_advanced; ++index) {
+    scenario_.RunFor(1s);
+    SetClockOffsets(150ms);
+    SampleClock(0);
+    WriteByte(0, OpenFile(0), kWholeFile.size);
+    const std::int64_t time_ns = get_write_time();
+    SetClockOffsets(0s);
+    WriteByte(1, file, index * kStripeSize);
+    has_advanced = get_write_time() > time_ns;
+  }
+  test::ExpectKnownFailure(has_advanced, /*failure=*/false, /*success=*/true);
 }
 
 TEST_P(FileTimeTest, AWriteAdvancesATimeThatWasReportedBeforeItsServersRestarted) {
@@ -196,6 +213,7 @@ TEST_P(FileTimeTest, AFastQueryAloneLeavesLaterWritesInThePresent) {
 }
 
 SF_INSTANTIATE_REDUNDANCY_TEST(FileTimeTest);
+SF_INSTANTIATE_REDUNDANCY_TEST(WideFileTimeTest);
 
 }  // namespace
 }  // namespace stripeflow::simulation

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/event_loop.h"
 #include "base/result.h"
+#include "support/known_failure.h"
 #include "support/subprocess.h"
 
 namespace stripeflow::test {
@@ -37,12 +38,6 @@ template <typename Outcome>
 
 // Whether the command exited with an error, not by a signal, and its message contains `text`.
 ::testing::AssertionResult FailsWith(const CommandResult& result, const std::string& text);
-
-// An expected failure that is a race. If the bug does not show, the test counts as skipped.
-inline void ExpectKnownFailure(std::int64_t actual, std::int64_t failure, std::int64_t success) {
-  if (actual == success) GTEST_SKIP() << "the known bug did not show in this run";
-  EXPECT_EQ(actual, failure);
-}
 
 // Returns the value, or throws its error, which fails the test.
 template <typename T>

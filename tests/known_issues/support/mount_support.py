@@ -1,11 +1,9 @@
 """Shared code of the mount tests: a cluster that aborts its FUSE connections at exit, and child
 processes.
 """
-import mmap
 import os
 import signal
 import sys
-import threading
 import time
 
 from cluster_harness import Cluster, libc
@@ -64,22 +62,3 @@ def wait_until(predicate, timeout=30):
         if time.monotonic() >= deadline:
             raise TimeoutError(f"the condition was not met within timeout={timeout} s")
         time.sleep(0.002)
-
-
-def check_read_into_mapping(cluster, directory):
-    """Reads a file into a shared mapping while its server is paused for 2 s."""
-    if not HAS_SHARED_MAPPINGS:
-        return True, "shared mappings need Linux 6.9"
-    expected = b"n" * PAGE_SIZE
-    write_file(directory + "/source", expected)
-    write_file(directory + "/target", b"o" * PAGE_SIZE)
-    source = os.open(directory + "/source", os.O_RDONLY)
-    mapping = mmap.mmap(os.open(directory + "/target", os.O_RDWR), PAGE_SIZE)
-    assert mapping[:1] == b"o"
-    server = f"server-{cluster.get_layout('/source')[0]}"
-    cluster.pause(server)
-    threading.Timer(2, cluster.resume, [server]).start()
-    assert os.readv(source, [mapping]) == PAGE_SIZE
-    mapping.flush()
-    actual = read_file(directory + "/target")
-    return actual == expected, f"{actual.count(b'n')} of {PAGE_SIZE} bytes were stored"

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/write_time.h"
+#include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -215,6 +216,30 @@ TEST_F(NamespaceTest, DirectoryTracksItsEntriesAndPassesOnItsGroup) {
   EXPECT_EQ(child.gid, 42);
   EXPECT_NE(child.mode & S_ISGID, 0);
   EXPECT_GE(LookUp("/d")->modification_time_ns, child.access_time_ns);
+}
+
+// A known issue. See journal/bugs/directory-time-goes-back.md.
+TEST_F(NamespaceTest, ConcurrentCreatesThroughTwoServicesLeaveTheLatestDirectoryTime) {
+  const std::array clients = {StartClient("first", 0), StartClient("second", 1)};
+  const FileId directory = Create("/d", kDirectory)->id;
+  SetAttributes({.file = directory, .mode = 0777});
+  bool has_gone_back = false;
+  for (int round = 0; round < 200 && !has_gone_back; ++round) {
+    std::vector<Task<Result<CreateReply>>> creates;
+    for (const auto& client : clients) {
+      const std::string name = fmt::format("{}-{}", round, creates.size());
+      const CreateRequest request{
+          .path = {.base = directory, .path = name}, .type = kDirectory, .caller = Caller()};
+      creates.push_back(client->meta.Call(request, GetDeadline()));
+    }
+    const std::vector<Result<CreateReply>> replies = RunTask(WhenAll(std::move(creates)));
+    const std::int64_t time_ns = LookUp("/d")->modification_time_ns;
+    for (const Result<CreateReply>& reply : replies) {
+      ASSERT_TRUE(reply.ok() && reply->directory) << reply.status().message();
+      has_gone_back |= time_ns < reply->directory->modification_time_ns;
+    }
+  }
+  test::ExpectKnownFailure(has_gone_back, /*failure=*/true, /*success=*/false);
 }
 
 TEST_F(NamespaceTest, TruncateIsConditionalAndLogged) {
