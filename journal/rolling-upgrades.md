@@ -17,3 +17,4 @@ A metadata service compares the key only at its start. An operator who starts an
 
 **Test.** `RollingUpgradeTest` links the same objects with another range. Verified checkpoints of the old executable run through the upgrade, one rollback and the activation.
 It shows the handshake and the gate, not a real difference of formats.
+`FormatUpgradeTest` has one, from version 8 to 9. Given the executable of 0.5.0, it also starts with that release's cluster and mount, upgrades the processes one by one, and rolls one back.

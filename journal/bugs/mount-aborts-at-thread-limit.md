@@ -24,4 +24,4 @@ A first version let each call wait its own 6 s, and with five spare threads the 
 
 **Cost.** Once the stalled calls of several mapped files fill an event loop's write-back pool, those of its other mapped files with stores wait too. After a core dump of over 5 s, the mount's children no longer report later calls to `run`.
 
-**Test.** `ThreadPoolTest.StartsAThreadForAQueuedJobOnceThatIsPossibleAgain` and `EvictionTest.ACrashOfTheMountEndsAWaitingWrite`. The suite does not reach a thread limit, from which root is exempt.
+**Test.** `ThreadPoolTest.StartsAThreadForAQueuedJobOnceThatIsPossibleAgain` and `EvictionTest.ACrashOfTheMountEndsAWaitingWrite`. Root is exempt from the thread limit, so `ThreadLimitTest` leaves the mount no address space for another stack.

@@ -4,6 +4,7 @@
 
 #include "base/scope_exit.h"
 #include "cluster/configuration.h"
+#include "cluster/daemon.h"
 #include "etcd/etcd_store.h"
 #include "meta/active_format.h"
 #include "meta_client/format_gate.h"
@@ -15,14 +16,41 @@
 namespace stripeflow::test {
 namespace {
 
-// A cluster whose processes and mounts have the current release, before `upgrade-format`.
-class FormatUpgradeTest : public ::testing::Test {
+// Its parameter says whether the cluster and one mount start with the executable of the previous
+// release. Otherwise all have the current one, before `upgrade-format`.
+class FormatUpgradeTest : public ::testing::TestWithParam<bool> {
  protected:
-  FormatUpgradeTest() {
-    const Put put{meta::kActiveFormatKey, meta::EncodeValue(ActiveFormat{kWireFormatVersion})};
-    EXPECT_TRUE(IsOk(loop_->RunTask(etcd_->Execute({.puts = {put}}))));
-    cluster_.Down();
-    cluster_.Up();
+  void SetUp() override {
+    if (GetParam()) {
+      const char* executable = std::getenv("STRIPEFLOW_PREVIOUS_EXECUTABLE");
+      if (executable == nullptr) GTEST_SKIP() << "STRIPEFLOW_PREVIOUS_EXECUTABLE is not set";
+      previous_executable_ = executable;
+      cluster_.Down();
+      std::filesystem::remove_all(cluster_.directory().path());
+      ASSERT_TRUE(
+          IsOk(RunCommand({executable, "cluster", "up", "--dir", cluster_.directory().path(),
+                           "--servers", "4", "--capacity", "1GiB", "--failover-timeout", "1h"})));
+    }
+    etcd_ = GetValue(CreateEtcdStore(*loop_, GetValue(ReadAddresses(cluster_.directory())).etcd,
+                                     cluster_.directory().GetPath("tls")));
+    if (!GetParam()) {
+      const Put put{meta::kActiveFormatKey, meta::EncodeValue(ActiveFormat{kWireFormatVersion})};
+      EXPECT_TRUE(IsOk(loop_->RunTask(etcd_->Execute({.puts = {put}}))));
+      cluster_.Down();
+      cluster_.Up();
+    }
+    cluster_.WaitUntilHealthy();
+  }
+
+  // It replaces the mount's executable with the one that the cluster has started with.
+  Arguments GetInitialLauncher() const {
+    if (!GetParam()) return {};
+    return {"sh", "-c", R"(shift && exec "$0" "$@")", previous_executable_};
+  }
+
+  void Restart(ProcessName name, const std::string& executable = STRIPEFLOW_EXECUTABLE) const {
+    cluster_.Stop(name);
+    ASSERT_TRUE(IsOk(Daemon(cluster_.directory(), name).Start(executable)));
     cluster_.WaitUntilHealthy();
   }
 
@@ -47,15 +75,16 @@ class FormatUpgradeTest : public ::testing::Test {
 
   const TestCluster cluster_{{"--servers", "4"}};
   const std::unique_ptr<EpollLoop> loop_ = GetValue(EpollLoop::Create());
-  const std::unique_ptr<KeyValueStore> etcd_ =
-      GetValue(CreateEtcdStore(*loop_, GetValue(ReadAddresses(cluster_.directory())).etcd,
-                               cluster_.directory().GetPath("tls")));
+  std::unique_ptr<KeyValueStore> etcd_;
+  std::string previous_executable_;
 };
 
-TEST_F(FormatUpgradeTest, RunningMountsSwitchToTheLatestFormatBesideAVerifiedLoad) {
-  const TestMount first(cluster_, {});
+TEST_P(FormatUpgradeTest, RunningMountsSwitchToTheLatestFormatBesideAVerifiedLoad) {
+  const TestMount first(cluster_, {}, GetInitialLauncher());
   const TestMount second(cluster_, {});
   const TestMount buffered(cluster_, {"--write-behind"});
+  const std::string old_text = GenerateText(kMiB, 1);
+  WriteWholeFile(first.GetPath("old"), old_text);
   std::atomic<bool> is_done = false;
   std::atomic<int> check_count = 0;
   std::atomic<int> checkpoint_count = 0;
@@ -80,6 +109,15 @@ TEST_F(FormatUpgradeTest, RunningMountsSwitchToTheLatestFormatBesideAVerifiedLoa
   };
 
   EXPECT_TRUE(wait_for_load());
+  if (GetParam()) {
+    for (const ProcessName name : {Meta(0), Server(0), Server(1)}) Restart(name);
+    EXPECT_TRUE(wait_for_load());
+    EXPECT_FALSE(cluster_.Run({"upgrade-format"}).ok());
+    Restart(Server(0), previous_executable_);
+    EXPECT_TRUE(wait_for_load());
+    for (const ProcessName name : {Server(0), Server(2), Server(3)}) Restart(name);
+    EXPECT_TRUE(wait_for_load());
+  }
   EXPECT_FALSE(StoresWriteIntents(buffered));
   // A server of a loaded host can miss the status query.
   ASSERT_TRUE(WaitUntil([&] { return cluster_.Run({"upgrade-format"}).ok(); }));
@@ -89,7 +127,11 @@ TEST_F(FormatUpgradeTest, RunningMountsSwitchToTheLatestFormatBesideAVerifiedLoa
   EXPECT_TRUE(wait_for_load());
   is_done = true;
   checkpoints.get();
+  for (const TestMount* mount : {&first, &second})
+    EXPECT_TRUE(ReadWholeFile(mount->GetPath("old")) == old_text);
 }
+
+INSTANTIATE_TEST_SUITE_P(HasPreviousRelease, FormatUpgradeTest, ::testing::Bool());
 
 }  // namespace
 }  // namespace stripeflow::test
