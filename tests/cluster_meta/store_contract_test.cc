@@ -19,6 +19,7 @@ class StoreContract {
   void Check() {
     CheckRevisions();
     CheckComparisons();
+    CheckComparisonBoundaries();
     CheckKeptValues();
     CheckRanges();
     CheckConcurrentWrites();
@@ -58,6 +59,36 @@ class StoreContract {
     EXPECT_TRUE(try_put(Comparison::kAnyExisting).is_applied);
     Execute({.deletions = {{key}}});
     EXPECT_TRUE(try_put(0).is_applied);
+  }
+
+  // The store and Comparison::IsSatisfiedBy must each give the expected result.
+  void CheckComparisonBoundaries() {
+    const std::string key = GetKey("bounded");
+    const auto expect_result = [&](const Comparison& comparison, bool expected) {
+      SCOPED_TRACE(fmt::format("revision={} is_lower_bound={} value={}", comparison.revision,
+                               comparison.is_lower_bound, comparison.value.value_or("none")));
+      const std::vector<KeyValue> entries = Read({key}).entries;
+      EXPECT_EQ(comparison.IsSatisfiedBy(entries.empty() ? nullptr : entries.data()), expected);
+      const Transaction write{.comparisons = {comparison}, .puts = {{GetKey("output"), ""}}};
+      EXPECT_EQ(Execute(write).is_applied, expected);
+    };
+    for (const bool is_lower_bound : {false, true}) {
+      expect_result({key, 0, is_lower_bound}, true);
+      expect_result({key, 1, is_lower_bound}, false);
+    }
+    expect_result({key, Comparison::kAnyExisting}, false);
+    expect_result({.key = key, .value = ""}, false);
+
+    const Revision revision = Execute({.puts = {{key, ""}}}).revision;
+    for (const bool is_lower_bound : {false, true}) {
+      expect_result({key, 0, is_lower_bound}, is_lower_bound);
+      expect_result({key, revision - 1, is_lower_bound}, is_lower_bound);
+      expect_result({key, revision, is_lower_bound}, true);
+      expect_result({key, revision + 1, is_lower_bound}, false);
+    }
+    expect_result({key, Comparison::kAnyExisting}, true);
+    expect_result({.key = key, .value = ""}, true);
+    expect_result({.key = key, .value = "other"}, false);
   }
 
   void CheckKeptValues() {

@@ -16,6 +16,10 @@ target_compile_definitions(without_open_tree PRIVATE REFUSED_CALL=SYS_open_tree)
 set_target_properties(without_open_tree PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                    ${PROJECT_BINARY_DIR}/tests/bin)
 add_dependencies(sf_mount_test_support without_open_tree)
+add_test(NAME WithoutOpenTree.LazyUnmounts
+         COMMAND without_open_tree $<TARGET_FILE:mount_test>
+                 --gtest_filter=*.AnAppendAfterALazyUnmount*:*.SendfileReadsTheLastPageWithoutThe*)
+set_tests_properties(WithoutOpenTree.LazyUnmounts PROPERTIES LABELS mount TIMEOUT 900)
 
 # Without fsopen, root's mounts have no backing files, like those of other users.
 add_executable(without_fsopen ../installation/without_io_uring.c)

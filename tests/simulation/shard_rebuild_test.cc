@@ -68,6 +68,18 @@ class ShardRebuildTest : public testing::Test {
     EXPECT_LT(ToSeconds(duration - kHeartbeatInterval),
               1.1 * max_read_bytes / kDiskRate / (kServerCount - 1));
   }
+  void ExpectWriteToKeepMostOfItsRate(std::size_t client_index, Duration max_delay) {
+    WriteFiles(kRowSize);
+    // The write must begin before the first copy ends, or the rebuild finds the cluster idle.
+    const std::uint64_t initial_bytes = CountReadBytes();
+    scenario_.servers()[0]->CutPower();
+    ASSERT_TRUE(scenario_.simulator.RunUntil([&] { return CountReadBytes() > initial_bytes; }));
+    const Duration rebuild_duration = WriteCheckpoint("/during", client_index) - max_delay;
+    ASSERT_FALSE(GetShard().is_rebuilt);
+    WaitForRebuild();
+    const Duration idle_duration = WriteCheckpoint("/after");
+    EXPECT_GT(idle_duration / 1ms, 0.9 * (rebuild_duration / 1ms));
+  }
   std::uint64_t CountReadBytes() {
     std::uint64_t read_bytes = 0;
     for (ServerId id = 1; id < kServerCount; ++id)
@@ -91,17 +103,12 @@ TEST_F(ShardRebuildTest, GroupsThatSpanAllServersAreNarrowedWithoutReadingThemAg
 }
 
 TEST_F(ShardRebuildTest, WritesToNewFilesKeepMostOfTheirRate) {
-  WriteFiles(kRowSize);
-  // The write must begin before the first copy ends, or the rebuild finds the cluster idle.
-  const std::uint64_t initial_bytes = CountReadBytes();
-  scenario_.servers()[0]->CutPower();
-  ASSERT_TRUE(scenario_.simulator.RunUntil([&] { return CountReadBytes() > initial_bytes; }));
   // This client's view has the failover, so it offers no parity to the absent spare.
-  const Duration rebuild_duration = WriteCheckpoint("/during", /*client_index=*/1);
-  ASSERT_FALSE(GetShard().is_rebuilt);
-  WaitForRebuild();
-  const Duration idle_duration = WriteCheckpoint("/after");
-  EXPECT_GT(idle_duration / 1ms, 0.9 * (rebuild_duration / 1ms));
+  ExpectWriteToKeepMostOfItsRate(/*client_index=*/1, /*max_delay=*/0ms);
+}
+
+TEST_F(ShardRebuildTest, AClientThatHasMissedTheFailoverWaitsOnceForTheAbsentSpare) {
+  ExpectWriteToKeepMostOfItsRate(/*client_index=*/0, /*max_delay=*/250ms);
 }
 
 TEST_F(ShardRebuildTest, RebuildAtTheIdleRateYieldsToAWriteThatStartsLater) {

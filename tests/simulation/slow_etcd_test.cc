@@ -87,6 +87,35 @@ TEST_F(SlowEtcdScenarioTest, LeasesLastWhileTransactionsTakeSevenSecondsAndTheEv
   ExpectOpenFileToWorkFor(45s);
 }
 
+// A known issue: the servers apply many of the barriers later than a lease.
+TEST_F(SlowEtcdScenarioTest, OpenFileWorksAcrossABarrierWhileTransactionsTakeSevenSeconds) {
+  scenario_.RunFor(3s);
+  SetEtcdLatency(3500ms);
+  EXPECT_NONFATAL_FAILURE(ExpectOpenFileToWorkFor(20min), "call_time");
+}
+
+// I29: late renewals overlap, but their rate does not grow with the delay or its duration.
+TEST_F(SlowEtcdScenarioTest, LateRenewalsOfALeaseKeepAFixedRate) {
+  constexpr Duration kDuration = 1min;
+  const auto count_renewals = [&] {
+    std::uint64_t count = 0;
+    for (const auto& meta : scenario_.metas()) count -= meta->lease_write_count();
+    scenario_.RunFor(kDuration);
+    for (const auto& meta : scenario_.metas()) count += meta->lease_write_count();
+    return count / scenario_.servers().size();
+  };
+  const std::uint64_t interval_count = kDuration / kHeartbeatInterval;
+  EXPECT_LE(count_renewals(), interval_count + 1);
+  for (const Duration latency : {500ms, 1000ms, 2000ms, 3500ms}) {
+    SetEtcdLatency(latency);
+    // One heartbeat and one extension for each interval.
+    EXPECT_LE(count_renewals(), 2 * interval_count) << "latency_ms=" << latency / 1ms;
+  }
+  SetEtcdLatency(1ms);
+  scenario_.RunFor(20s);
+  EXPECT_LE(count_renewals(), interval_count + 1);
+}
+
 TEST_F(SlowEtcdScenarioTest, OpenFileWorksBesideTruncatesWhileTransactionsTakeSeconds) {
   TaskScope ranks;
   StartTruncates(20, ranks);

@@ -51,16 +51,18 @@ class BatchWriters {
 
 class WriteBatchTest : public testing::Test, public BatchWriters {};
 
-// The ratio of one run has a mean of 25% and varies by over a point, so the limit applies
-// to the sum of many.
+// The ratio of one run has a mean of 25% and varies by over a point, so the tighter limit
+// applies to the sum of many.
 TEST(WriteBatchParityTest, StridedWritesShareTheirParity) {
   std::uint64_t parity_byte_count = 0;
   std::uint64_t written_byte_count = 0;
   for (std::uint64_t seed = 1; seed <= 256; ++seed) {
     BatchWriters writers(seed);
     writers.RunStridedWriters();
-    parity_byte_count += writers.scenario_.client().statistics().parity_byte_count;
-    written_byte_count += writers.scenario_.client().statistics().written_byte_count;
+    const auto& statistics = writers.scenario_.client().statistics();
+    EXPECT_LT(statistics.parity_byte_count, statistics.written_byte_count * 35 / 100) << seed;
+    parity_byte_count += statistics.parity_byte_count;
+    written_byte_count += statistics.written_byte_count;
     if (seed == 1) writers.ExpectEachDiskCanBeLost();
   }
   // Alone, each needs 82%.

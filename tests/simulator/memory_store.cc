@@ -92,9 +92,15 @@ void MemoryDatabase::EraseRange(const KeyRange& range) {
   }
 }
 
+// It does not call Comparison::IsSatisfiedBy, so that the simulation can find an error in that.
 bool MemoryDatabase::IsSatisfied(const Comparison& comparison) const {
   const auto found = entries_.find(comparison.key);
-  return comparison.IsSatisfiedBy(found != entries_.end() ? &found->second : nullptr);
+  const bool exists = found != entries_.end();
+  if (comparison.value) return exists && found->second.value == *comparison.value;
+  if (comparison.revision == Comparison::kAnyExisting) return exists;
+  const Revision revision = exists ? found->second.revision : 0;
+  return comparison.is_lower_bound ? revision >= comparison.revision
+                                   : revision == comparison.revision;
 }
 
 Task<Result<TransactionResult>> MemoryStore::Execute(Transaction transaction) {

@@ -78,6 +78,7 @@ Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
   }
   for (const Put& put : transaction.puts) {
     if (put.key.starts_with(meta::kShards.prefix)) NoteShardUpdate(put);
+    if (put.key.starts_with(meta::kServerLeases.prefix)) ++lease_write_count_;
   }
   const bool fails = random.Draw(etcd_options_.error_probability);
   const Duration max_delay = fails ? etcd_options_.max_late_delay : etcd_options_.max_latency;

@@ -40,6 +40,7 @@ class MetaNode final : public Node, private KeyValueDatabase {
   // The number of file entries that it has read from etcd.
   std::uint64_t file_read_count() const { return file_read_count_; }
   std::uint64_t transaction_count() const { return transaction_count_; }
+  std::uint64_t lease_write_count() const { return lease_write_count_; }
   // Of the keys and values that etcd has returned.
   std::uint64_t read_size() const { return read_size_; }
 
@@ -57,6 +58,7 @@ class MetaNode final : public Node, private KeyValueDatabase {
   std::optional<MemoryDatabase> stale_database_;
   std::uint64_t file_read_count_ = 0;
   std::uint64_t transaction_count_ = 0;
+  std::uint64_t lease_write_count_ = 0;
   std::uint64_t read_size_ = 0;
   std::unique_ptr<MetaService> service_;
   TaskScope scope_;

@@ -192,6 +192,17 @@ TEST_F(SizeWatchTest, ADelayedWatcherExtendsTheTimeout) {
   EXPECT_TRUE(write.is_done());
 }
 
+TEST_F(SizeWatchTest, APendingNoticeOutlastsItsConnectionUntilItsTimeout) {
+  Task<Result<WriteAck>> write = WriteWithMark(client_, 10);
+  write.Start();
+  ASSERT_TRUE(Run(stream_->Receive<SizeNotice>()).ok());
+  watcher_->channel().Disconnect("the test closes it");
+  simulator_.RunFor(kNoticeTimeout * 9 / 10);
+  EXPECT_FALSE(write.is_done());
+  simulator_.RunFor(kNoticeTimeout * 2 / 10);
+  EXPECT_TRUE(write.is_done());
+}
+
 TEST_F(SizeWatchTest, ASizeWatcherWithAClosedConnectionCountsAsSilent) {
   watcher_->channel().Disconnect("the test closes it");
   simulator_.RunFor(kNoticeTimeout / 10);
