@@ -150,7 +150,7 @@ Task<Status> DrainForClose(Shard& shard, Request& request, const Handle& handle)
   while (true) {
     is_drained = co_await drain.WaitUntil(shard.loop().Now() + kInterruptPollInterval);
     if (is_drained) break;
-    const bool is_stalled = shard.loop().Now() - buffer.progress_time() >= kInterruptDelay;
+    const bool is_stalled = buffer.progress_time() <= shard.loop().Now() - kInterruptDelay;
     if (!is_stalled || !IsBeingKilled(request.caller().pid)) continue;
     const bool may_discard = co_await AreAllBeingKilled(shard, buffer.ListSharingProcesses(is_own));
     if (may_discard) co_return Status(EINTR, "interrupted");
