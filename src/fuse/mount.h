@@ -17,6 +17,7 @@
 #include "fuse/io_uring/ring_detector.h"
 #include "fuse/jobs/load_recorder.h"
 #include "fuse/mount_options.h"
+#include "fuse/names/directory_cursors.h"
 #include "fuse/names/kernel_directories.h"
 #include "fuse/names/namespace_hints.h"
 #include "fuse/names/removal_table.h"
@@ -50,6 +51,7 @@ class Mount {
   // Null unless the kernel runs libaio and io_uring calls concurrently.
   AsyncIo* async_io() { return async_io_.get(); }
   ClaimTable& claims() { return claims_; }
+  DirectoryCursorTable& cursors() { return cursors_; }
   DirectoryPermissions& directories() { return directories_; }
   QuotaTable& quotas() { return quotas_; }
   JobTable& jobs() { return jobs_; }
@@ -84,6 +86,7 @@ class Mount {
   StagedWriteTable staged_writes_{clock_};
   WriteIntentTable write_intents_;  // It runs on the namespace shard.
   ClaimTable claims_;
+  DirectoryCursorTable cursors_;
   DirectoryPermissions directories_;
   NamespaceHints hints_;
   KernelDirectories kernel_directories_;

@@ -184,9 +184,10 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
 
 void AddDirectoryOperations(fuse_lowlevel_ops& table) {
   table.opendir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
-    auto* cursor = new DirectoryCursor;
+    DirectoryCursorTable& cursors = GetMount(raw).cursors();
+    DirectoryCursor* const cursor = cursors.OpenCursor();
     file->fh = reinterpret_cast<std::uintptr_t>(cursor);
-    if (fuse_reply_open(raw, file) != 0) delete cursor;
+    if (fuse_reply_open(raw, file) != 0) cursors.ReleaseCursor(cursor);
   };
   table.readdir = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset,
                      fuse_file_info* file) {
@@ -194,7 +195,7 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
                            reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
   };
   table.releasedir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
-    delete reinterpret_cast<DirectoryCursor*>(file->fh);
+    GetMount(raw).cursors().ReleaseCursor(reinterpret_cast<DirectoryCursor*>(file->fh));
     fuse_reply_err(raw, 0);
   };
 }
