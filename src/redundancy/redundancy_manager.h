@@ -43,6 +43,7 @@ struct RedundancyStatistics {
   std::uint64_t remaining_bytes = 0;       // Missing data that is not repaired yet.
   std::uint64_t remaining_file_count = 0;  // Files that still wait for re-protection.
   std::uint64_t returned_bytes = 0;        // Handed-off data pulled back from delegates.
+  std::uint64_t copied_bytes = 0;          // Data stored for the rebuild of another shard.
   std::uint64_t repaired_bytes = 0;        // Data replaced after a checksum error.
   std::uint64_t protected_bytes = 0;       // Parity that this server computed and stored.
   std::uint64_t pass_count = 0;            // Passes whose descriptors this server has collected.

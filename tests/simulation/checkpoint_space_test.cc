@@ -32,6 +32,8 @@ struct Plan {
   double fault_fraction = 0.5;  // Of the first checkpoint, which is written before the fault.
   std::uint8_t parity_count = 1;
   std::uint64_t seed = 1;
+  ReservePolicy reserve_policy = ReservePolicy::kOn;
+  bool has_failover = true;
 };
 
 std::string DescribePlan(const Plan& plan) {
@@ -48,8 +50,9 @@ ClusterConfig MakeConfig(const Plan& plan) {
                           .domain_count = plan.host_count,
                           .parity_count = plan.parity_count,
                           .rebuild_delay = plan.fault <= Fault::kLostHost ? 5s : 10min,
-                          .reserve_policy = ReservePolicy::kOn,
+                          .reserve_policy = plan.reserve_policy,
                           .scan_page_size = 128};
+  config.has_failover = plan.has_failover;
   config.store.capacity = 4 * kMiB;
   config.drive.bytes_per_second = kDiskRate;
   return config;
@@ -93,6 +96,23 @@ class Rotation {
     if (empties_disks) WaitUntilProtected();
     WriteCalls(early_count, call_count_);
     WaitUntilProtected();
+    ReadFiles();
+  }
+
+  // The first `slow_count` disks are slow during the first part of the checkpoint.
+  void RunWithSlowDisks(ServerId slow_count) {
+    scenario_.RunFor(3s);
+    call_count_ = MeasureCallCount();
+    const auto early_count = static_cast<std::size_t>(call_count_ * plan_.fault_fraction);
+    ReplaceFiles();
+    const auto set_rates = [&](std::uint64_t rate) {
+      for (ServerId id = 0; id < slow_count; ++id)
+        GetServer(id).drive().options().bytes_per_second = rate;
+    };
+    set_rates(kDiskRate / 4);
+    WriteCalls(0, early_count);
+    set_rates(kDiskRate);
+    WriteCalls(early_count, call_count_);
     ReadFiles();
   }
 
@@ -272,6 +292,20 @@ INSTANTIATE_TEST_SUITE_P(Repeated, CheckpointSpaceTest, testing::ValuesIn(ListRe
                          [](const auto& test) { return DescribePlan(test.param); });
 
 TEST_P(CheckpointSpaceTest, CheckpointsFit) { Rotation(GetParam()).Run(); }
+
+// Without a reserve, the delegates have nothing to borrow.
+TEST(DisplacedStripeTest, FullDelegatesHandOffTheirOwnStripes) {
+  for (std::uint64_t seed = 1; seed < GetEndSeed(); ++seed) {
+    Rotation({.host_count = 16,
+              .disk_count = 1,
+              .fill_fraction = 0.9,
+              .fault_fraction = 0.45,
+              .seed = seed,
+              .reserve_policy = ReservePolicy::kOff,
+              .has_failover = false})
+        .RunWithSlowDisks(4);
+  }
+}
 
 TEST(EarlierLagTest, RestartedHostBorrowsForAHostThatHasReturnedBefore) {
   Rotation(

@@ -9,6 +9,8 @@ namespace {
 
 // The delegates that are tried for one fragment.
 constexpr int kMaxDelegateCount = 4;
+// Those that answer Bypass cost only a round trip, and the home may have no room either.
+constexpr int kMaxRefusalCount = 12;
 
 // A delegate outside the fragment's group keeps that group whole; otherwise it is split later.
 ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
@@ -78,13 +80,18 @@ Task<Status> WriteToRequiredDelegate(WriteSlice& slice, PendingFragment& fragmen
 // Falls back on the home, which the call needs anyway.
 Task<Status> WriteToAnyDelegate(WriteSlice& slice, PendingFragment& fragment) {
   Call& call = slice.call;
-  for (int attempt = 0; attempt < kMaxDelegateCount; ++attempt) {
+  int refusal_count = 0;
+  for (int attempt = 0; attempt < kMaxDelegateCount + refusal_count; ++attempt) {
     const ServerId delegate = ChooseDelegate(call, fragment);
     if (delegate == kNoServer) break;
     Status status = co_await TryDelegate(slice, fragment, delegate, /*timeout_count=*/0,
                                          /*allows_bypass=*/true);
     if (status.ok()) co_return status;
     call.RecordFailover(status);
+    if (status.code() == kBypassedError && refusal_count < kMaxRefusalCount &&
+        call.servers().write_loads().IsOverfull(delegate)) {
+      ++refusal_count;
+    }
   }
   co_return co_await WriteFragmentToHome(slice, fragment);
 }

@@ -192,6 +192,7 @@ Task<Result<StoreCopyReply>> ShardService::HandleStoreCopy(StoreCopyRequest requ
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, bytes));
   on_copy_(request.file, fragment.GetKey());
   reserve_.NoteCopy(fragment);
+  context_.statistics.copied_bytes += fragment.GetSize();
   context_.throttle.AddRepairBytes(bytes.view.size());
   co_return StoreCopyReply{disk_share_.MeasureLoad()};
 }

@@ -29,6 +29,7 @@ class FlowScheduler {
   // Admits `flow`, or answers Busy or Bypass. A stream id that is in use closes the session.
   void AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> flow);
   void SendBusy(Session& session, StreamId stream_id);
+  void SendBypass(Session& session, Flow& flow);
   // Return null if there is none.
   FlowPeer* FindPeer(const Session& session) const;
   Flow* FindFlow(const Session& session, StreamId stream_id) const;
@@ -51,6 +52,8 @@ class FlowScheduler {
   // `byte_count` more bytes of `flow` are durable or sent.
   void RecordTransfer(Flow& flow, std::uint64_t byte_count);
   // Call after flows have waited for a reason other than this server's speed.
+  // The bytes that the admitted flows have yet to transfer.
+  std::uint64_t GetBacklogSize() const { return load_.backlog_size(); }
   void ResetRate() { load_.ResetRate(); }
 
   // These end `flow` and may destroy it. They do nothing if it has already ended.
@@ -86,7 +89,6 @@ class FlowScheduler {
   Duration GetMaxStallTimeout() const;
   bool IsStalled(const FlowPeer& peer, TimePoint now, bool needs_buffers) const;
   void ProbeWaitingPeers();
-  void SendBypass(Session& session, Flow& flow);
   void BypassAdmittedFlows();
   void UpdateHistory();
   void StartScanTimer();

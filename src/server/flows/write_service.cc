@@ -3,6 +3,8 @@
 namespace stripeflow {
 namespace {
 
+// The last part of the capacity is for the fragments that find no delegate.
+constexpr std::uint64_t kRoomMarginDivisor = 64;
 constexpr std::size_t kMaxExistenceCheckCount = 4096;
 
 }  // namespace
@@ -47,10 +49,30 @@ void WriteService::OpenFlow(const SessionPtr& session, const Frame& frame) {
   context.redundancy.NoteForegroundRequest();
   const bool is_overfull = context.redundancy.CheckOverfull(request->file);
   // Only a flow of this server's own stripes has an `end_offset`.
-  if (is_overfull && request->allows_bypass && (request->is_parity || request->end_offset == 0))
+  const bool is_redirected = request->is_parity || request->end_offset == 0;
+  if (is_redirected && request->allows_bypass &&
+      (is_overfull || (!request->is_parity && LacksRoom(*request)))) {
     return session->Send(frame.stream_id, Bypass{scheduler().GetLoadReport()});
-  scheduler().AdmitFlow(session,
-                        std::make_shared<WriteFlow>(resources_, frame.stream_id, *request));
+  }
+  auto flow = std::make_shared<WriteFlow>(resources_, frame.stream_id, *request);
+  if (!is_redirected && DecideDisplacement(*request))
+    return scheduler().SendBypass(*session, *flow);
+  scheduler().AdmitFlow(session, std::move(flow));
+}
+
+bool WriteService::LacksRoom(const WriteRequest& request) const {
+  const Store& store = resources_.context.store;
+  return !store.HasFreeSpace(scheduler().GetBacklogSize() + request.byte_count +
+                             store.GetStatistics().capacity_bytes / kRoomMarginDivisor);
+}
+
+// The limit keeps a file that is too large for its servers from filling its spares.
+bool WriteService::DecideDisplacement(const WriteRequest& request) {
+  if (!request.allows_bypass || !LacksRoom(request)) return false;
+  const std::uint64_t copied_size = resources_.context.redundancy.GetStatistics().copied_bytes;
+  if (displaced_size_ >= resources_.delegated_size + copied_size) return false;
+  displaced_size_ += request.byte_count;
+  return true;
 }
 
 // The client's retry after Busy needs no check.

@@ -24,6 +24,10 @@ class WriteService {
   void OpenFlow(const SessionPtr& session, const Frame& frame);
   Task<> RefuseFlowAfterExistenceCheck(SessionPtr session, StreamId stream_id, FileId file);
   Status CheckRequest(const WriteRequest& request) const;
+  bool LacksRoom(const WriteRequest& request) const;
+  // Whether the home hands off its stripes of `request`, because data of other shards has taken
+  // their room.
+  bool DecideDisplacement(const WriteRequest& request);
   void ReceiveChunk(Session& session, const Frame& frame);
   void RevokeCredits(FlowPeer& peer);
   void RevokeFileCredits(FileId file, std::uint64_t watcher_session_id);
@@ -31,6 +35,7 @@ class WriteService {
 
   WriteResources resources_;
   std::uint64_t revoked_credit_count_ = 0;
+  std::uint64_t displaced_size_ = 0;  // See DecideDisplacement.
   TaskScope existence_checks_;
 };
 

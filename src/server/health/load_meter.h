@@ -43,6 +43,7 @@ class LoadMeter {
   double GetRate() const;
   // The load if the backlog had `added_size` more bytes.
   Load GetLoad(std::uint64_t added_size = 0) const;
+  std::uint64_t backlog_size() const { return backlog_size_; }
   bool WasBusySince(TimePoint time) const { return backlog_size_ > 0 || update_time_ >= time; }
   bool HadFlowSince(TimePoint time) const { return flow_count_ > 0 || flow_end_time_ >= time; }
   // Whether the rate covers a whole window.
