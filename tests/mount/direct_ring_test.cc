@@ -276,7 +276,11 @@ TEST_F(GuardedRingTest, AnOlderEntryAdmitsNoCallWithoutODirect) {
                  MakeRingEntry(opcode, file.get(), kFileOffset, buffer)});
     ring.ClearSlots();
     ASSERT_EQ(::write(writer.get(), "x", 1), 1);
-    EXPECT_EQ(ring.WaitForResults()[1], -EIO) << "opcode=" << opcode;
+    const long result = ring.WaitForResults()[1];
+    // Linux 6.1 does not show the mount that this read is from io_uring, but advances its offset.
+    const bool is_admitted = opcode == IORING_OP_READ && !HasKernelVersion(6, 12) && result == 1;
+    EXPECT_TRUE(is_admitted || result == -EIO) << "opcode=" << opcode << " result=" << result;
+    EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), is_admitted ? 1 : 0);
   }
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
 }

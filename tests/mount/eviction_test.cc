@@ -112,6 +112,8 @@ TEST_F(EvictionTest, ThatWriteNeedsNoMetadataServiceIfTheMountCannotBeCloned) {
       {std::filesystem::read_symlink("/proc/self/exe").replace_filename("without_open_tree")});
   const FileDescriptor file = OpenChangedFile(mount, GetSecondPath("file"));
   cluster().Pause(Meta(0));
+  // The root directory's attributes may have been cached again, or still be under a lease.
+  std::this_thread::sleep_for(500ms);
   ChildProcess writer([&] { return WriteThroughKernel(file); });
   const int result = writer.Wait(1s);
   cluster().Resume(Meta(0));
