@@ -17,6 +17,8 @@ Inflating only for `O_DIRECT` would have left `copy_file_range` wrong. A second 
 - `statx` with `AT_STATX_DONT_SYNC` now shows the [inflated size](inflation-is-visible.md) of every open file. So does a loop device, on kernels that take its size from the inode.
 - An append gets `ESTALE` once if it starts while the size is unknown, and is the first of the open file that the mount cannot restart.
   If it is the first under a `ulimit -f` that was set after the `open`, it gets `SIGXFSZ`.
+- Without ptrace access, the first `SEEK_END` gives `EIO` on a file that is opened again after `umount -l` has ended the mount's clone, since its inode may still be inflated. Release 0.5.0 succeeds there.
+  `SeeksSucceedAfterALazyUnmount` hit that once at a load of 250, so it now opens a new file in each round, and `tests/known_issues/seek_after_lazy_unmount_fails.py` expects the failure.
 - The first extension within 3 s of a watcher's exit waits 1 s.
 
 | Call | Least time before, ms | After | The mount's CPU time before, ms | After |

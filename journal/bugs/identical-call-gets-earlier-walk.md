@@ -16,4 +16,7 @@ A path gets one metadata call for each name, as in 0.5.0, before Linux 5.12, wit
 
 **What remains.** Like the path's text, that way is read during the call, just after the kernel has used it. The old result needs a change of the way before the second call, and its reversal within that call's first request.
 
+Two further safeguards were considered and not built. Reading the way twice does not see a change that was reversed, and the path's text can be reversed in the same way.
+Ending a walk wherever the kernel might refuse a directory would cost the walks of all users of a group's directories, and still miss a covering mount.
+
 **Test.** `PathWalkTest.AnIdenticalCallThatEntersAtALaterDirectorySeesAChange`, and `ANSWER_FIRST_LOOKUP` in `specs/path_walk.pml`.

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <array>
 #include <deque>
 #include <filesystem>
 #include <future>
@@ -197,16 +198,19 @@ TEST_F(UntracedLostWatchTest, AnAppendBesideAReaderWaitsWhileTheSizeIsUnknown) {
 
 TEST_F(UntracedLostWatchTest, SeeksSucceedAfterALazyUnmount) {
   WriteWholeFile(GetSecondPath("file"), "text");
-  WriteWholeFile(GetSecondPath("other"), "text");
+  // A file that was inflated in an earlier round would show a known bug: see
+  // tests/known_issues/seek_after_lazy_unmount_fails.py.
+  const std::array names = {"0", "1", "2", "3", "4"};
+  for (const char* name : names) WriteWholeFile(GetSecondPath(name), "text");
   const FileDescriptor root = OpenFile(first_mount().path(), O_RDONLY);
   std::optional<FileDescriptor> file = OpenFile(GetPath("file"));
   ASSERT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", first_mount().path()})));
   EXPECT_EQ(::lseek(file->get(), 0, SEEK_END), 4);
   // The mount closes its hidden directory at some time after this.
   file.reset();
-  for (int round = 0; round < 5; ++round) {
+  for (const char* name : names) {
     std::this_thread::sleep_for(100ms);
-    const FileDescriptor other(::openat(root.get(), "other", O_RDONLY));
+    const FileDescriptor other(::openat(root.get(), name, O_RDONLY));
     EXPECT_EQ(::lseek(other.get(), 0, SEEK_END), 4);
   }
 }
