@@ -17,6 +17,7 @@ void RingDetector::ProbeKernel(const KernelConnection& connection,
     if (behavior->advances_offset) scope = GuardScope::kNone;
     (flags == 0 ? default_scope_ : direct_scope_) = scope;
   }
+  is_probed_ = true;
 }
 
 std::shared_ptr<RingOffsetGuard> RingDetector::GetPollGuard(FileId file, std::uint64_t handle_id) {
@@ -30,7 +31,7 @@ std::shared_ptr<RingOffsetGuard> RingDetector::GetPollGuard(FileId file, std::ui
 std::shared_ptr<RingOffsetGuard> RingDetector::GetTransferGuard(FileId file,
                                                                 std::uint64_t handle_id, int flags,
                                                                 pid_t thread_id) {
-  if (GetScope(flags) == GuardScope::kNone) return nullptr;
+  if (!NeedsGuard(flags)) return nullptr;
   if (!PollsBeforeAttempts(flags) || MayBeRingWorker(thread_id))
     return GetPollGuard(file, handle_id);
   const std::scoped_lock lock(mutex_);

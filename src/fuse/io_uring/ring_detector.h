@@ -27,6 +27,10 @@ class RingDetector {
   bool PollsBeforeAttempts(int flags) const;
   void RecordRelease(FileId file, std::uint64_t handle_id);
 
+  // Until then, all handles are guarded.
+  bool is_probed() const { return is_probed_; }
+  bool NeedsGuard(int flags) const { return GetScope(flags) != GuardScope::kNone; }
+
  private:
   enum class GuardScope : std::uint8_t { kNone, kPolledHandles, kAllHandles };
 
@@ -34,6 +38,7 @@ class RingDetector {
 
   std::atomic<GuardScope> default_scope_ = GuardScope::kPolledHandles;
   std::atomic<GuardScope> direct_scope_ = GuardScope::kAllHandles;  // With O_DIRECT.
+  std::atomic<bool> is_probed_ = false;
   std::mutex mutex_;
   std::map<std::pair<FileId, std::uint64_t>, std::shared_ptr<RingOffsetGuard>> guards_;
 };

@@ -79,6 +79,9 @@ bool RingOffsetGuard::HasRingPoll() {
 
 Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& shard,
                                                                          TransferRequest request) {
+  // The mount serves calls before it has probed the kernel.
+  while (!shard.mount().rings().is_probed()) co_await SleepFor(shard.loop(), 1ms);
+  if (!shard.mount().rings().NeedsGuard(request.flags)) co_return TransferPtr();
   const pid_t thread_id = request.thread_id;
   const bool polls_first = shard.mount().rings().PollsBeforeAttempts(request.flags);
   // The kernel continues no asynchronous call, and the thread's polls and requests are not in turn.
