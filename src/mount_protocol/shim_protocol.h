@@ -96,6 +96,8 @@ inline constexpr unsigned kProbeIoctl = _IO(kIoctlType, 0xA0);
 inline constexpr unsigned kReportSizeLimitIoctl = _IO(kIoctlType, 0xA1);
 // The thread will repeat the rest of its last write, if that was interrupted.
 inline constexpr unsigned kAnnounceRepetitionIoctl = _IO(kIoctlType, 0xB9);
+// Does for each open file of the mount what fsync does.
+inline constexpr unsigned kSynchronizeMountIoctl = _IO(kIoctlType, 0xBF);
 inline constexpr unsigned kRegisterBufferIoctl = _IOWR(kIoctlType, 0xA3, BufferRegistration);
 inline constexpr unsigned kTransferIoctl = _IOWR(kIoctlType, 0xA4, TransferMessage);
 // Copies bytes that the mount has read ahead under a lease to the start of a buffer: its *window*.

@@ -42,8 +42,8 @@ bool IsStripeflowMount(int descriptor, std::uint64_t mount_key) {
   return is_stripeflow;
 }
 
-// Returns nullopt unless the file is regular and may be on a FUSE mount.
-std::optional<FileKey> ReadFileKey(int descriptor) {
+// Returns nullopt unless the file has `type` and may be on a FUSE mount.
+std::optional<FileKey> ReadFileKey(int descriptor, mode_t type) {
   struct statx attributes {};
   // AT_STATX_DONT_SYNC answers from the kernel's inode, without a request to the file system.
   if (::syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
@@ -51,15 +51,14 @@ std::optional<FileKey> ReadFileKey(int descriptor) {
     return std::nullopt;
   }
   // FUSE mounts have an anonymous device, whose major number is 0.
-  if ((attributes.stx_mode & S_IFMT) != S_IFREG || attributes.stx_dev_major != 0)
-    return std::nullopt;
+  if ((attributes.stx_mode & S_IFMT) != type || attributes.stx_dev_major != 0) return std::nullopt;
   return FileKey{attributes.stx_mnt_id << kMinorBitCount | attributes.stx_dev_minor,
                  attributes.stx_ino};
 }
 
-std::optional<FileKey> QueryKernel(int descriptor) {
+std::optional<FileKey> QueryKernel(int descriptor, mode_t type = S_IFREG) {
   const ErrnoGuard errno_guard;
-  const std::optional<FileKey> key = ReadFileKey(descriptor);
+  const std::optional<FileKey> key = ReadFileKey(descriptor, type);
   return key && IsStripeflowMount(descriptor, key->mount_key) ? key : std::nullopt;
 }
 
@@ -74,6 +73,10 @@ std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size) {
   const std::optional<FileKey> key = QueryKernel(descriptor);
   is_foreign.store(!key, std::memory_order_relaxed);
   return key;
+}
+
+bool IsOnMount(int descriptor) {
+  return QueryKernel(descriptor) || QueryKernel(descriptor, S_IFDIR);
 }
 
 void ForgetDescriptor(int descriptor) {

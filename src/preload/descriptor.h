@@ -20,6 +20,9 @@ struct FileKey {
 // large `transfer_size` bypasses the cache.
 std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size);
 
+// Whether `descriptor` refers to a regular file or a directory of such a mount.
+bool IsOnMount(int descriptor);
+
 // Drops the cached answer for a descriptor that was closed or replaced.
 void ForgetDescriptor(int descriptor);
 

@@ -9,6 +9,7 @@
 #include "fuse/data/shim_transfer.h"
 #include "fuse/mount.h"
 #include "fuse/operations/namespace_operations.h"
+#include "fuse/operations/sync_operation.h"
 #include "fuse/operations/user_operations.h"
 #include "fuse/operations/window_operation.h"
 #include "mount_protocol/removal_ioctl.h"
@@ -87,6 +88,8 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
     shard.Submit(Request(raw), FillWindow, file->fh, ReadMessage<WindowMessage>(input, input_size));
   } else if (is_regular && command == kRegisterBufferIoctl) {
     shard.Submit(Request(raw), RegisterBuffer, ReadMessage<BufferRegistration>(input, input_size));
+  } else if (command == kSynchronizeMountIoctl) {
+    shard.Submit(Request(raw), SynchronizeMount);
   } else if (command == kGetStripingIoctl) {
     shard.Submit(Request(raw), GetStriping, id);
   } else if (command == kSetStripingIoctl) {
