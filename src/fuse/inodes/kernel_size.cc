@@ -287,6 +287,7 @@ std::optional<std::uint64_t> KernelSize::LimitPageRead(pid_t thread_id, Extent e
                                                        std::uint64_t data_size) {
   if (data_size == extent.size && (is_inflated() || extent.end() <= page_limit_)) return data_size;
   has_read_last_page_ = true;
+  ++last_page_read_count_;
   const bool is_shrinking =
       update_ == Update::kRefresh || (!is_exact_ && lock_holder_ != LockHolder::kNone);
   if (MayBeInflated() || is_shrinking) return std::nullopt;
@@ -376,7 +377,12 @@ Task<> KernelSize::InflateForLostWatch() {
       is_backing && std::exchange(has_read_last_page_, false)) {
     updates_.Spawn(pages_.Discard({}));
   }
-  if (has_read_last_page_ && DoWritersAllowInflation()) co_await pages_.Discard({});
+  if (has_read_last_page_ && DoWritersAllowInflation()) {
+    const std::uint64_t read_count = last_page_read_count_;
+    // A read that waits for a silent server is left out, and is repeated.
+    co_await pages_.DiscardFront({});
+    if (last_page_read_count_ == read_count) has_read_last_page_ = false;
+  }
   if (!pages_.may_be_cached()) has_read_last_page_ = false;
   co_await InflateForUnknownSize();
 }

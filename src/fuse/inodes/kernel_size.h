@@ -237,6 +237,7 @@ class KernelSize {
   bool may_append_continue_ = false;
   bool may_append_start_at_last_end_ = false;
   bool has_read_last_page_ = false;
+  std::uint64_t last_page_read_count_ = 0;
   bool has_incomplete_page_ = false;  // LimitPageRead has left out bytes of the file.
   // Until the next write, which may be an append that cannot be restarted: fdopen sets O_APPEND and
   // then seeks to the end.
