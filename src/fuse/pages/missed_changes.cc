@@ -15,15 +15,22 @@ constexpr Duration kPauseRecoveryTime = 2s;
 
 // The arguments are the bytes of one dirty page. Hosts that share it change disjoint bytes, and
 // must not fail. So a byte that only the file has changed counts as a possible store only if both
-// have changed another one, or if nothing else explains why the page is dirty.
+// have changed another one. A page is also dirty without a change between a fault and its store, so
+// it then counts only if the file has kept almost none of its data.
 bool MayHaveLostStores(ByteView copy, ByteView page, ByteView file) {
+  constexpr std::size_t kMinKeptSizeDivisor = 64;
   bool has_old_byte = false;
   bool has_common_change = false;
+  std::size_t kept_size = 0;
   for (std::size_t index = 0; index < file.size(); ++index) {
-    if (file[index] != copy[index])
+    if (file[index] != copy[index]) {
       (page[index] == copy[index] ? has_old_byte : has_common_change) = true;
+    } else if (copy[index] != std::byte{0}) {
+      ++kept_size;
+    }
   }
-  return has_old_byte && (has_common_change || std::ranges::equal(copy, page));
+  const bool is_replaced = kept_size <= file.size() / kMinKeptSizeDivisor;
+  return has_old_byte && (has_common_change || (is_replaced && std::ranges::equal(copy, page)));
 }
 
 MissedChanges::Token IncrementUntilRelease(std::size_t& count) {
