@@ -40,11 +40,14 @@ enum class BufferAccess : std::uint8_t {
   kExclusive,
 };
 
+// See SizeNotice::kLateWriteBit and SizeNotice::kAbandonedWriteBit.
+enum class WriteState : std::uint8_t { kInProgress, kLate, kAbandoned };
+
 // Is told that another client has changed the size of a watched file, or with `pages`, those bytes
 // (see SizeNotice). That client's call returns after this task has ended, or a second after its
 // start or its latest call of `extend_timeout`.
 using SizeChangeHandler = Function<Task<>(FileId, ServerId, std::optional<Extent> pages,
-                                          bool is_late_write, Callback extend_timeout)>;
+                                          WriteState state, Callback extend_timeout)>;
 
 // One server's answer about one file.
 struct FileChange {

@@ -62,6 +62,9 @@ struct SizeNotice {
   // Set in `id` if the server has found the bytes by itself, so their write may have failed long
   // ago. A client may ignore it.
   static constexpr std::uint64_t kLateWriteBit = std::uint64_t{1} << 63;
+  // Set in the repetition of a notice whose writer's connection has closed while it was pending.
+  // Nothing then delays that write's failure (specs/abandoned_write.pml). A client may ignore it.
+  static constexpr std::uint64_t kAbandonedWriteBit = std::uint64_t{1} << 62;
   FileId file = 0;
   std::uint64_t id = 0;
   // A write's range in the server's local offsets, or with a size of 0, all bytes from a file

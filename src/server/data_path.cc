@@ -116,6 +116,7 @@ void DataPath::RegisterSharedHandlers(Service& service) {
     LogClosedSession(context_.server_id, *session, reason);
     writes_.scheduler().RemoveSession(*session);
     reads_.scheduler().RemoveSession(*session);
+    size_watches_.AbandonNotices(session->id());
   });
   service.HandleFrames(Cancel::kType, [this](const SessionPtr& session, const Frame& frame) {
     writes_.CancelFlow(*session, frame.stream_id);

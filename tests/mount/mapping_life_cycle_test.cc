@@ -83,9 +83,11 @@ class FailedWriteMappingTest : public MappedFileTest {
  protected:
   static constexpr std::size_t kSize = 16 * kPageSize;
 
-  // `fail_write` starts a write of `text`, and ends it once `wait_for_data` has returned.
+  // `fail_write` starts a write of `text`, and ends it once `wait_for_data` has returned. With
+  // `accepts_failure`, an EIO of msync counts as success.
   bool DoLaterStoresWin(
-      const std::function<void(std::string_view text, const Callback& wait_for_data)>& fail_write) {
+      const std::function<void(std::string_view text, const Callback& wait_for_data)>& fail_write,
+      bool accepts_failure = false) {
     const std::string old_text(kSize, 'o');
     std::string text = old_text;
     for (std::size_t index = 0; index < kSize; index += 2) text[index] = 'n';
@@ -100,7 +102,9 @@ class FailedWriteMappingTest : public MappedFileTest {
       }
     });
     mapping.Store(0, old_text);
-    EXPECT_EQ(mapping.Synchronize(), 0);
+    const int error = mapping.Synchronize();
+    if (accepts_failure && error == EIO) return true;
+    EXPECT_EQ(error, 0);
     return ReadAt(other_, 0, kMiB) == old_text && mapping.GetText() == old_text;
   }
 };
@@ -124,18 +128,20 @@ TEST_F(FailedWriteMappingTest, TheWriteOfAKilledProcessReplacesNoLaterStore) {
   }
 }
 
-// An expected failure: no process is left that could wait for the mapping.
-TEST_F(FailedWriteMappingTest, TheWriteOfAKilledMountReplacesNoLaterStore) {
+// No process is left that could wait for the mapping.
+TEST_F(FailedWriteMappingTest, TheWriteOfAKilledMountReplacesNoLaterStoreSilently) {
   if (::geteuid() != 0) GTEST_SKIP() << "only root can always abort a FUSE connection";
   TestMount mount(cluster(), {});
-  const bool have_won = DoLaterStoresWin([&](std::string_view text, const Callback& wait_for_data) {
-    ChildProcess writer([&] { return TryWriteAt(OpenFile(mount.GetPath("file")), 0, text); });
-    wait_for_data();
-    ::kill(mount.pid(), SIGKILL);
-    writer.Wait();
-  });
+  const bool have_won = DoLaterStoresWin(
+      [&](std::string_view text, const Callback& wait_for_data) {
+        ChildProcess writer([&] { return TryWriteAt(OpenFile(mount.GetPath("file")), 0, text); });
+        wait_for_data();
+        ::kill(mount.pid(), SIGKILL);
+        writer.Wait();
+      },
+      /*accepts_failure=*/true);
   mount.Kill();
-  ExpectKnownFailure(have_won ? 1 : 0, /*failure=*/0, /*success=*/1);
+  EXPECT_TRUE(have_won);
 }
 
 // The other mount's calls return while the first one is paused, and its pages keep their bytes.
@@ -180,6 +186,13 @@ TEST_F(PausedMountMappingTest, StoresOfOldValuesAreKeptOrFailMsync) {
 TEST_F(PausedMountMappingTest, TwoHostsChangeDisjointBytesOfOnePage) {
   EXPECT_EQ(StoreAfterMissedChange([&] { WriteAt(other_, 0, "written"); }, 7, "stored"), 0);
   EXPECT_EQ(ReadAt(other_, 0, 14), "writtenstoredo");
+}
+
+// An expected failure: the mount cannot tell it from the previous test.
+TEST_F(PausedMountMappingTest, AStoreOfAnOldValueBesideADisjointChangeIsKept) {
+  const int error = StoreAfterMissedChange([&] { WriteAt(other_, 0, "w"); }, 0, "os");
+  ExpectKnownFailure(error == EIO ? 'o' : ReadAt(other_, 0, 1)[0], /*failure=*/'w',
+                     /*success=*/'o');
 }
 
 class UnprotectedMappingTest : public MappedFileTest {

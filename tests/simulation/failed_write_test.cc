@@ -391,8 +391,8 @@ class LateCopyTest : public FailedWriteTest {
     const EngineFilePtr file = *engine.OpenFile(file_->handle);
     mapped_bytes_ = old_bytes_;
     engine.SetSizeChangeHandler(
-        [this, file](FileId, ServerId, std::optional<Extent>, bool is_late_write, Callback) {
-          has_late_notice_ |= is_late_write;
+        [this, file](FileId, ServerId, std::optional<Extent>, WriteState state, Callback) {
+          has_late_notice_ |= state == WriteState::kLate;
           return ReadPages(file);
         });
     scenario_->Start(WatchPages(file), kCachingClient);

@@ -83,8 +83,10 @@ Task<> SizeWatcher::Stream::HandleNotice(SizeNotice notice) {
   const auto extend_timeout = [&] {
     channel_.Send(id, SizeNotice{.file = notice.file, .id = notice.id, .is_delayed = true});
   };
-  const bool is_late_write = (notice.id & SizeNotice::kLateWriteBit) != 0;
-  Task<> handling = handler_(notice.file, server_, notice.pages, is_late_write, extend_timeout);
+  WriteState state = WriteState::kInProgress;
+  if ((notice.id & SizeNotice::kLateWriteBit) != 0) state = WriteState::kLate;
+  if ((notice.id & SizeNotice::kAbandonedWriteBit) != 0) state = WriteState::kAbandoned;
+  Task<> handling = handler_(notice.file, server_, notice.pages, state, extend_timeout);
   co_await handling;
   channel_.Send(id, notice);
 }

@@ -81,7 +81,7 @@ void ChangeMonitor::Stop() {
 }
 
 Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
-                                       bool is_late_write, Callback extend_timeout) {
+                                       WriteState state, Callback extend_timeout) {
   const bool is_owner_change = pages == Extent{.offset = kOwnerChangeSize};
   // See SizeQueryRouter.
   if (Shard& owner = shard_.mount().GetShard(file);
@@ -109,7 +109,7 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
   if (!pages) co_return;
   if (pages->size == 0) co_return co_await node->pages.Discard(*pages, std::move(extend_timeout));
   co_await node->mapped_pages.ApplyNotice(ConvertToFileRange(node->layout, server, *pages), server,
-                                          is_late_write, std::move(extend_timeout));
+                                          state, std::move(extend_timeout));
 }
 
 Task<> ChangeMonitor::ForwardSizeNotice(Shard& owner, FileId file, ServerId server,
@@ -119,7 +119,7 @@ Task<> ChangeMonitor::ForwardSizeNotice(Shard& owner, FileId file, ServerId serv
         const std::shared_ptr<FileNode> node = owner.files().Find(file);
         if (!node || !node->watch.relies_on_other_shard) co_return Status();
         co_await owner.change_monitor().HandleSizeNotice(file, server, pages,
-                                                         /*is_late_write=*/false, nullptr);
+                                                         WriteState::kInProgress, nullptr);
         co_return Status();
       });
   std::ignore = co_await handling;

@@ -45,7 +45,7 @@ class ChangeMonitor {
   static constexpr Duration kAnswerTimeout = 500ms;
 
   Task<> HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
-                          bool is_late_write, Callback extend_timeout);
+                          WriteState state, Callback extend_timeout);
   Task<> ForwardSizeNotice(Shard& owner, FileId file, ServerId server, std::optional<Extent> pages);
   Task<> RenewPageWatches(FileNode& node, std::vector<ServerId> servers);
   Task<> PollServer(ServerId server, NodeList nodes);

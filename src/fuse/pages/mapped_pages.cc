@@ -301,14 +301,19 @@ Task<> MappedPages::SecureStores() {
   }
 }
 
-Task<> MappedPages::ApplyNotice(Extent extent, ServerId home, bool is_late_write,
-                                Callback on_delay) {
+Task<> MappedPages::ApplyNotice(Extent extent, ServerId home, WriteState state, Callback on_delay) {
+  const bool is_late_write = state == WriteState::kLate;
   const auto end_change = fence_.BeginChange(is_late_write ? Extent() : extent);
   // An update would replace the stores of old values before MissedChanges could find them.
-  if (!KeepsPages() || (!is_late_write && missed_changes_.IsPossible()))
+  if (!KeepsPages() || (state == WriteState::kInProgress && missed_changes_.IsPossible()))
     co_return co_await node_.pages.Discard(extent, std::move(on_delay));
   const Promise<bool> done = StartUpdate(extent, home);
-  if (is_late_write) tasks_.Spawn(FindStoresBeforeUpdate(extent, done));
+  if (is_late_write) tasks_.Spawn(FindStoresBeforeUpdate(extent, {}, done));
+  // A dead writer's locks keep SQLite off its bytes for longer than an update takes.
+  if (state == WriteState::kAbandoned && !IsWalIndexName(node_.name)) {
+    const std::vector<std::uint64_t> offsets = ListPages(extent, home);
+    tasks_.Spawn(FindStoresBeforeUpdate(extent, {offsets.begin(), offsets.end()}, done));
+  }
   const auto forward_delay = [&on_delay] { on_delay(); };
   if (has_front_pages_) co_await node_.pages.DiscardFront(extent, forward_delay);
   // Such a write-back may be waiting for the writer.
@@ -328,10 +333,21 @@ Task<> MappedPages::ApplyNotice(Extent extent, ServerId home, bool is_late_write
 }
 
 // Only its write-back shows that a page is dirty.
-Task<> MappedPages::FindStoresBeforeUpdate(Extent extent, Promise<bool> done) {
-  const auto end_write = fence_.BeginLateWrite(extent);
+Task<> MappedPages::FindStoresBeforeUpdate(Extent extent, std::set<std::uint64_t> changed_offsets,
+                                           Promise<bool> done) {
+  const auto end_write = fence_.BeginLateWrite(extent, std::move(changed_offsets));
   co_await done.Wait();
   co_await node_.backing.WriteBack(extent);
+}
+
+std::vector<std::uint64_t> MappedPages::ListPages(Extent extent,
+                                                  std::optional<ServerId> home) const {
+  std::vector<std::uint64_t> offsets = node_.page_copies.ListPages(extent);
+  std::erase_if(offsets, [&](std::uint64_t offset) {
+    return home &&
+           std::ranges::count(client::ListHomes(node_.layout, {offset, kPageSize}), *home) == 0;
+  });
+  return offsets;
 }
 
 void MappedPages::ApplyFailedWrite(Extent extent) {
@@ -381,9 +397,7 @@ Task<> MappedPages::RunUpdates(Extent extent, std::optional<ServerId> home, Prom
     if (node_.pages.IsBackingRead(*transfer)) co_await node_.pages.WaitForRead(transfer);
   }
   std::vector<Extent> parts;
-  for (const std::uint64_t offset : node_.page_copies.ListPages(extent)) {
-    const Extent page{offset, kPageSize};
-    if (home && std::ranges::count(client::ListHomes(node_.layout, page), *home) == 0) continue;
+  for (const std::uint64_t offset : ListPages(extent, home)) {
     if (parts.empty() || parts.back().end() != offset || parts.back().size >= kMaxUpdateSize)
       parts.push_back({offset, 0});
     parts.back().size += kPageSize;

@@ -42,9 +42,8 @@ class MappedPages final : public KernelPages::Updater {
   // Stores what a program has changed in `data`, the kernel's bytes of `transfer`.
   Task<Status> WriteBack(KernelPages::Transfer& transfer, ByteView data);
   // Makes both inodes show another connection's write to the bytes of `home` in `extent`.
-  // `on_delay` is called periodically while the writer should keep waiting. See SizeNotice for
-  // `is_late_write`.
-  Task<> ApplyNotice(Extent extent, ServerId home, bool is_late_write, Callback on_delay);
+  // `on_delay` is called periodically while the writer should keep waiting.
+  Task<> ApplyNotice(Extent extent, ServerId home, WriteState state, Callback on_delay);
   // The same for a failed write of this shard's connections, which causes no notice.
   void ApplyFailedWrite(Extent extent);
   // Waits for those updates, with the timeouts of client::WaitForFailedWrite since `start_time`.
@@ -76,7 +75,10 @@ class MappedPages final : public KernelPages::Updater {
   // Begins the stores of `update`, and applies them to the copies.
   Task<Outcome> ComputeChanges(PageUpdate& update);
   Task<> WriteDeferredPages(PageUpdate& update);
-  Task<> FindStoresBeforeUpdate(Extent extent, Promise<bool> done);
+  Task<> FindStoresBeforeUpdate(Extent extent, std::set<std::uint64_t> changed_offsets,
+                                Promise<bool> done);
+  // Returns the offsets of the known pages in `extent` that have bytes of `home`, if that is set.
+  std::vector<std::uint64_t> ListPages(Extent extent, std::optional<ServerId> home) const;
   Task<> UpdateAfterFence(Extent extent);
   Task<> CompleteExtensions();
 

@@ -64,6 +64,13 @@ void PageFence::RecordRead(Extent extent) {
     offsets.erase(offsets.lower_bound(extent.offset), offsets.lower_bound(extent.end()));
 }
 
+void PageFence::FailUnfencedPages(const std::set<std::uint64_t>& offsets) {
+  for (const std::uint64_t offset : offsets) {
+    if (waiting_pages_.contains(offset) || batch_.contains(offset))
+      return node_.RecordStoreFailure(MakeReplacedStoreError(offset));
+  }
+}
+
 bool PageFence::IsBeingChanged(Extent extent) const {
   return std::ranges::any_of(changes_, [extent](Extent other) { return DoOverlap(extent, other); });
 }

@@ -37,8 +37,12 @@ class PageFence {
   }
   // For a write that may have failed before the program's stores. Until the result is destroyed, a
   // write-back of a page that an update has changed in `extent` counts as a loss of stores.
-  auto BeginLateWrite(Extent extent) {
-    return ScopeExit([this, entry = late_writes_.insert(late_writes_.end(), {extent})] {
+  // An earlier update may have changed the pages at `changed_offsets`, so their unfenced
+  // write-backs count too.
+  auto BeginLateWrite(Extent extent, std::set<std::uint64_t> changed_offsets) {
+    FailUnfencedPages(changed_offsets);
+    return ScopeExit([this, entry = late_writes_.insert(late_writes_.end(),
+                                                        {extent, std::move(changed_offsets)})] {
       late_writes_.erase(entry);
     });
   }
@@ -55,6 +59,7 @@ class PageFence {
   // By offset: the hash of the page in the file, or nullopt if a known write may have changed it.
   using PageHashes = std::map<std::uint64_t, std::optional<std::uint64_t>>;
 
+  void FailUnfencedPages(const std::set<std::uint64_t>& offsets);
   bool IsBeingChanged(Extent extent) const;
   Task<> RunBatches();
   Task<Status> FenceBatch();

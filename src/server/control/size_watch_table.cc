@@ -78,8 +78,26 @@ void SizeWatchTable::NotifyWatchers(const WatchMap& watches, FileId file, Extent
   for (auto entry = watches.lower_bound({file, 0});
        entry != watches.end() && entry->first.first == file; ++entry) {
     const std::uint64_t session_id = entry->first.second;
-    if (session_id != writer_session_id)
-      SendNotice(file, session_id, entry->second, range, is_late_write);
+    if (session_id == writer_session_id) continue;
+    Notice& notice = SendNotice(file, session_id, entry->second, range,
+                                is_late_write ? SizeNotice::kLateWriteBit : 0);
+    if (range.size != 0) notice.writer_session_id = writer_session_id;
+    notice.pages = range;
+  }
+}
+
+void SizeWatchTable::AbandonNotices(std::uint64_t writer_session_id) {
+  for (auto& [file, notices] : notices_) {
+    // SendNotice appends to the list.
+    for (std::size_t index = notices.size(); index-- != 0;) {
+      Notice& notice = *notices[index];
+      if (notice.writer_session_id != writer_session_id || notice.deadline <= loop_.Now()) continue;
+      notice.writer_session_id = 0;
+      const auto watch = page_watches_.find({file, notice.session_id});
+      if (watch == page_watches_.end()) continue;
+      SendNotice(file, notice.session_id, watch->second, notice.pages,
+                 SizeNotice::kAbandonedWriteBit);
+    }
   }
 }
 
@@ -97,14 +115,16 @@ void SizeWatchTable::ExpectAnnouncement(FileId file, Revision revision, std::uin
     unannounced_truncates_[{file, revision}] = {size, loop_.Now() + kNoticeTimeout};
 }
 
-void SizeWatchTable::SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
-                                std::optional<Extent> pages, bool is_late_write) {
-  const std::uint64_t id = ++last_notice_id_ | (is_late_write ? SizeNotice::kLateWriteBit : 0);
-  notices_[file].push_back(std::make_shared<Notice>(
+SizeWatchTable::Notice& SizeWatchTable::SendNotice(FileId file, std::uint64_t session_id,
+                                                   const Watch& watch, std::optional<Extent> pages,
+                                                   std::uint64_t id_flags) {
+  const std::uint64_t id = ++last_notice_id_ | id_flags;
+  Notice& notice = *notices_[file].emplace_back(std::make_shared<Notice>(
       Notice{id, session_id, loop_.Now() + kNoticeTimeout, Condition(loop_)}));
   // A mount relies on its watch until it has noticed that its connection is closed.
   const SessionPtr session = watch.session.lock();
   if (session && session->is_open()) session->Send(watch.stream_id, SizeNotice{file, id, pages});
+  return notice;
 }
 
 // An earlier notice counts too: its watcher has no watch that this change could have ended.

@@ -45,6 +45,9 @@ class SizeWatchTable {
   // The same for a write that the server has found by itself. If that write is still in progress,
   // its own notices must come first, so these wait for kLateWriteDelay.
   void SchedulePageNotices(FileId file, Extent range);
+  // Call it once that session is closed, and after each later SendPageNotices for it. It repeats
+  // the pending notices of its writes with SizeNotice::kAbandonedWriteBit.
+  void AbandonNotices(std::uint64_t writer_session_id);
   // `size` is kWriteBackOnlySize or kOwnerChangeSize.
   void SendAttributeNotices(FileId file, std::uint64_t size, std::uint64_t writer_session_id);
   // Call it once a truncate is applied. Its client may have failed, so the page watchers get their
@@ -73,6 +76,9 @@ class SizeWatchTable {
     std::uint64_t session_id = 0;
     TimePoint deadline;
     Condition ended;
+    // Of the write of `pages`. It is 0 for other changes, and after AbandonNotices.
+    std::uint64_t writer_session_id = 0;
+    Extent pages;
   };
   struct UnannouncedTruncate {
     std::uint64_t size = 0;
@@ -91,8 +97,8 @@ class SizeWatchTable {
 
   void AddWatch(const SessionPtr& session, StreamId stream_id, const WatchSize& message);
   void AddPageWatch(const SessionPtr& session, StreamId stream_id, const WatchPages& message);
-  void SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
-                  std::optional<Extent> pages, bool is_late_write = false);
+  Notice& SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
+                     std::optional<Extent> pages, std::uint64_t id_flags = 0);
   void NotifyWatchers(const WatchMap& watches, FileId file, Extent range,
                       std::uint64_t writer_session_id, bool is_late_write);
   bool HasPageWatch(FileId file) const;

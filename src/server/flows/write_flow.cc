@@ -220,6 +220,7 @@ void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) 
     if (chunk.key->home != context.server_id) resources_.delegated_size += chunk.data().size();
     context.redundancy.NoteFragment(file_, *chunk.key);
     context.size_watches.SendPageNotices(file_, chunk.range, chunk.session_id);
+    if (has_closed_session_) context.size_watches.AbandonNotices(chunk.session_id);
   }
   OnCommit(commit);
 }
@@ -286,6 +287,11 @@ void WriteFlow::SendAck() {
            ack_.position <= resources_.context.store.GetPosition());  // I16
   session().Send(stream_id(), ack_);
   scheduler.CompleteFlow(*this);
+}
+
+void WriteFlow::OnEnd() {
+  has_closed_session_ = !session().is_open();
+  RevokeCredits(/*expects_late_data=*/true);
 }
 
 void WriteFlow::RevokeCredits(bool expects_late_data) {

@@ -39,7 +39,7 @@ class WriteFlow final : public Flow {
 
   std::uint32_t GetDemand() const override;
   void OnGrant(std::uint32_t count) override;
-  void OnEnd() override { RevokeCredits(/*expects_late_data=*/true); }
+  void OnEnd() override;
   std::optional<VersionGrant> GrantBypassVersion() override;
 
  private:
@@ -76,6 +76,7 @@ class WriteFlow final : public Flow {
   std::uint32_t credit_count_ = 0;
   std::uint32_t pending_append_count_ = 0;
   // Whether an appended chunk may yet fail for lack of space.
+  bool has_closed_session_ = false;  // At the end of the flow.
   bool may_run_out_of_space_ = false;
   std::uint64_t mark_end_;
   WriteAck ack_;
