@@ -13,7 +13,10 @@ A write that was cancelled after its data had become durable also never reached 
 The first version also waited for a home that refused connections, so a write beside a dead server returned 2 s after its timeout, which `PartialFailureTest` found.
 An engine has at most one such fence in progress for each file and home.
 
-**Remaining.** A mount or library process that is killed, or cut off from the home, cannot wait. Four refused connections in a row, about 70 ms, count as that. Neither can a library client whose last handle is destroyed.
+**A killed writer** cannot wait, but its home sees the connection close. The home then repeats each pending notice with a flag, which release 0.5.0 ignores. The mount fails the next `msync` if a page of that write is dirty,
+or has a write-back whose fence has not returned (`specs/abandoned_write.pml`). That error is false for a host that only shares the page.
+
+**Remaining.** A writer that is cut off from the home cannot wait either, and the home does not learn of that in time. Nor does a home that fails too. Four refused connections in a row, about 70 ms, count as that. Neither can a library client whose last handle is destroyed.
 No order of events can then be right: the kernel reports only that the page is dirty, so the mount cannot tell a store of the old value from a byte that the program has not touched, and a read may already have returned the new one.
 
 | Option for that case | Why it was not built |
@@ -23,4 +26,4 @@ No order of events can then be right: the kernel reports only that the page is d
 | Restore the old bytes if the writer is dead | That loses the stores of the new value instead, and undoes a read. |
 | The writer confirms that it outlived the update, and otherwise `msync` gives `EIO` | It is the only way to be never silent. It needs a new format, and a home that fails loses the confirmations, so two hosts that share a page would get `EIO` in a failover. |
 
-**Test.** `FailedWriteMappingTest`. Its `TheWriteOfAKilledMountReplacesNoLaterStore` is an expected failure.
+**Test.** `FailedWriteMappingTest`.

@@ -1,12 +1,13 @@
 # `syncfs` and `sync_file_range` save neither mapped stores nor buffered writes
 
-**Found by** a review of the manual. **Open.**
+**Found by** a review of the manual. **Fixed under `run`, and open otherwise.**
 
 **Cause.** The kernel sends the mount no request for either call, and the dirty pages belong to the [backing inode](mmap-during-write-deadlocks.md), which is on another file system.
 
-**Why it is not fixed.** `fuse_sync_fs` sends `FUSE_SYNCFS` only for virtiofs and, from Linux 6.18 on, for `fuseblk`. `sync_file_range` has no file system operation at all.
+**Fix.** The preload library follows `syncfs` with an ioctl, for which the mount flushes each file that is open for writing, and reports their failures. It follows a waiting `sync_file_range` with `fdatasync`.
+
+**Why the mount alone cannot.** `fuse_sync_fs` sends `FUSE_SYNCFS` only for virtiofs and, from Linux 6.18 on, for `fuseblk`. `sync_file_range` has no file system operation at all.
 The flag `FUSE_HAS_SYNCFS` (bit 43 of `FUSE_INIT`) lets a privileged mount ask for the request. Linux 7.3 does not offer it, so a fix could not be tested. With it, the mount should drain every buffer and write every backing file back.
-Interposing the calls in the preload library would make programs behave differently under `run` (I23).
 
 A second reading of Linux 6.12 found no other request that these calls wait for. The kernel of the tests offers FUSE 7.46, without bit 43.
 
@@ -18,4 +19,4 @@ A second reading of Linux 6.12 found no other request that these calls wait for.
 
 `sync_file_range` acts only on the pages of `file->f_mapping`, which is the front inode's. Its manual promises no durability on any file system.
 
-**Test.** `tests/known_issues/syncfs_saves_no_mapped_stores.py` expects the failure.
+**Test.** `SyncTest`. `tests/known_issues/syncfs_saves_no_mapped_stores.py` expects the failure without the library.
