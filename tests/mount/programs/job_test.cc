@@ -200,6 +200,7 @@ os._exit(2)' $call "$FIRST/$call" && status=0 || status=$?
   done
   for call in $CALLS; do until test -e $call; do sleep 0.05; done; done
   kill -KILL $VICTIM
+  sleep 0.3  # Until the last open's size lease has expired, a call needs no server.
   touch killed
   wait)sh";
 
