@@ -7,13 +7,28 @@
 #include <sys/syscall.h>
 
 #include <latch>
+#include <sstream>
 #include <thread>
 
 #include "base/text_file.h"
 #include "mount/preload/preload_fixture.h"
+#include "mount_protocol/shim_protocol.h"
 
 namespace stripeflow::test {
 namespace {
+
+// The library also waits for the mount before a transfer, as for the registration of a buffer. A
+// signal at that time precedes the write.
+bool IsWaitingForTransfer(pid_t thread_id) {
+  std::istringstream call(GetValue(ReadTextFile(fmt::format("/proc/{}/syscall", thread_id))));
+  long number = -1;
+  std::uint64_t descriptor = 0;
+  std::uint64_t command = 0;
+  call >> number >> std::hex >> descriptor >> command;
+  const bool is_transfer = number == SYS_pwrite64 || number == SYS_pwritev2 ||
+                           (number == SYS_ioctl && command == kTransferIoctl);
+  return is_transfer && IsWaitingForMount(thread_id);
+}
 
 class EquivalenceTest : public PreloadFixture {
  protected:
@@ -35,7 +50,7 @@ class EquivalenceTest : public PreloadFixture {
     });
     EXPECT_TRUE(WaitUntil([&] {
       return TryOpen(cluster().GetScratchPath("ready"), O_RDONLY) == 0 &&
-             IsWaitingForMount(writer->pid());
+             IsWaitingForTransfer(writer->pid());
     }));
     ::kill(writer->pid(), SIGTERM);
     return writer;
