@@ -9,12 +9,12 @@ import ctypes as C
 import os
 
 from cluster_harness import IoUring, format_result, run_main, skip_test
-from mount_support import HAS_SHARED_MAPPINGS, IS_CONTROL, MountCluster
+from mount_support import IS_CONTROL, KERNEL_VERSION, MountCluster
 
 
 def main():
-    if not HAS_SHARED_MAPPINGS:
-        skip_test("the bug needs the backing files of Linux 6.9")
+    if KERNEL_VERSION < [6, 18]:
+        skip_test("the bug does not show on Linux 6.1 or 6.12")
     with MountCluster() as cluster:
         first = os.open(cluster.mount("first") + "/file", os.O_RDWR | os.O_CREAT)
         second = os.open(cluster.mount("second") + "/file", os.O_WRONLY)

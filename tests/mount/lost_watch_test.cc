@@ -100,7 +100,7 @@ TEST_F(LostWatchTest, ReadsBesideAnAppenderOnAPausedMountWaitForAnExtension) {
   }
 }
 
-// Without the library, this is the same bug.
+// Without the library, this is the same bug. It does not show on Linux 6.1 or 6.12.
 TEST_F(LostWatchTest, SendfileAtACachedLastPageFailsOnADeadMount) {
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
   WriteAt(writer, 0, "old");
@@ -111,7 +111,7 @@ TEST_F(LostWatchTest, SendfileAtACachedLastPageFailsOnADeadMount) {
   first_mount().Kill();
   WriteAt(writer, 3, "new");
   const int error = GetErrno(::sendfile(copy.get(), file.get(), nullptr, 10));
-  if (IsPreloaded()) {
+  if (IsPreloaded() || !HasKernelVersion(6, 18)) {
     EXPECT_EQ(error, ENOTCONN);
   } else {
     ExpectKnownFailure(error, /*failure=*/0, /*success=*/ENOTCONN);
