@@ -77,6 +77,23 @@ TEST_F(TruncateListTest, TruncateThatCutsOneByteIsKept) {
   ExpectFileIntact();
 }
 
+TEST_F(TruncateListTest, KeptTruncatesAddNoQueriesToALaterOne) {
+  const auto count_steps = [&](int truncate_count) {
+    const std::uint64_t start_count = scenario_->simulator.step_count();
+    for (; truncate_count > 0; --truncate_count) {
+      scenario_->Write(*file_, {size_, 200});
+      SF_EXPECT_OK(TruncateTo(size_ += 100));
+      scenario_->RunFor(100ms);
+    }
+    return scenario_->simulator.step_count() - start_count;
+  };
+  const std::uint64_t first_step_count = count_steps(20);
+  count_steps(160);
+  EXPECT_LT(count_steps(20), 2 * first_step_count);
+  EXPECT_GE(CountStoredTruncates(), 200);
+  ExpectFileIntact();
+}
+
 TEST_F(TruncateListTest, DataThatArrivesAfterTheTruncatesAndARestartStaysHidden) {
   ClientEngine& engine = scenario_->client().engine();
   const EngineFilePtr file = *engine.OpenFile(file_->handle);

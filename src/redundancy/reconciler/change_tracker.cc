@@ -4,6 +4,7 @@
 
 #include "protocol/purge_messages.h"
 #include "redundancy/extents.h"
+#include "redundancy/reclamation/purge_estimator.h"
 #include "redundancy/reconciler/reconcile_range.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -211,29 +212,19 @@ Task<Status> ChangeTracker::PurgeTruncates(JobKey key, Job& job) {
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(key.file));
   // A failed purge may have freed the first pages.
   const bool is_retry = job.retry_delay > context_.options.quiet_period;
+  PurgeEstimator estimator(context_.store, key.file, context_.server_id(),
+                           context_.options.page_size);
   for (const Truncate& truncate : state.truncates) {
-    SF_CO_ASSIGN_OR_RETURN(const bool is_worth, co_await IsWorthPurging(key.file, truncate));
+    SF_CO_ASSIGN_OR_RETURN(const bool is_worth, co_await estimator.IsWorthPurging(truncate));
     if (!is_worth && !is_retry) continue;
     SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(key.file));
     queue_.SetBytes(key, job, context_.store.GetStatistics().used_bytes);
     const PurgeRequest request{key.file, truncate};
     const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
     SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(coordinator, request, kReconcileTimeout));
+    estimator.DiscardListing();
   }
   co_return Status();
-}
-
-Task<Result<bool>> ChangeTracker::IsWorthPurging(FileId file, const Truncate& truncate) {
-  const FileState state{.truncates = {truncate}};
-  const ServerId home = context_.server_id();
-  const FragmentKey start{home, state.GetVisibleEnd(home, 0)};
-  const std::size_t limit = context_.options.page_size;
-  SF_CO_ASSIGN_OR_RETURN(const auto fragments,
-                         co_await context_.store.ListFragments(file, start, limit));
-  const std::size_t count = std::ranges::count_if(fragments, [&](const StoredFragment& stored) {
-    return stored.entry.fragment.home == home && IsTruncated(state, stored.entry.fragment.GetKey());
-  });
-  co_return 4 * count >= limit;
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job& job) {

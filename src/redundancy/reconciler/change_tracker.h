@@ -47,8 +47,6 @@ class ChangeTracker {
   Task<Result<bool>> PullFragments(FileId file, const std::vector<WindowFragment>& window);
   Task<JobResult> Purge(JobKey key, Job& job);
   Task<Status> PurgeTruncates(JobKey key, Job& job);
-  // Whether the first page of fragments that `truncate` may hide shows that it hides many.
-  Task<Result<bool>> IsWorthPurging(FileId file, const Truncate& truncate);
   Task<JobResult> Reconcile(JobKey key, Job& job);
   Task<JobResult> Release(JobKey key, const Job& job);
   Task<> SweepFiles();
