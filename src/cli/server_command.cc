@@ -252,7 +252,8 @@ const CommandRegistration<ReplaceServerCommand> kReplaceRegistration({
     .summary = "Run a storage server that takes over an existing server id",
     .details = "Waits until the old process's lease has expired, then serves and rebuilds the old "
                "disk's data from parity. Afterwards, start it as `stripeflow server`.",
-    .examples = {"stripeflow server replace --config /etc/stripeflow/server-3.toml"},
+    .examples = {"runuser -u stripeflow -- stripeflow server replace "
+                 "--config /etc/stripeflow/server-3.toml"},
     .has_config_file = true,
 });
 
