@@ -82,6 +82,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [The file offset after an append](append-offsets.md)
 - [Size watches: a new mapping after another host's extension](size-watches.md)
 - [`close` on Linux 6.1 and 6.12](close-on-old-kernels.md)
+- [The mount's tests on Linux 6.1 and 6.12](older-kernels.md)
 - [Shared mappings, holes, and older kernels](mappings-and-holes.md)
 - [Path calls that race another mount](path-races.md)
 - [Shared files and large calls through the mount](shared-file-writes.md)

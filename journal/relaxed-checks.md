@@ -191,3 +191,66 @@ Independent model-run reviews compared these edits with the earlier tests.
 | Eight scripts in `tests/known_issues/` | Deleted with the fixes of their bugs. | Each of those commits adds plain tests. The reviewer compared only their names. |
 | `StalledRebalanceTest` | It replaces a script that allowed 8 s, and allows 100 s and the exit statuses 0 and 1. | **Weaker** for the time: the command now exits after 10 s, and the old one needed 10 minutes. It also checks the files. |
 | `LeasesLast...SevenSeconds...` | A new test that failed at 64 s, at the first barrier of the event log, and was shortened to 45 s. | It covers only an idle event log. The failure is a known issue. No test bounds the rate of lease extensions, which the reworded I29 allows to overlap. |
+
+## The checks that were still weak
+
+A model that had written none of the code or tests reviewed the open rows above, and repaired what it could. Nobody has reviewed its own edits.
+
+| Check | Verdict |
+|---|---|
+| Expected failures that were skipped if their bug did not show | **Restored.** They fail if none of 8 attempts shows it. Those of `ExpectKnownFailure` are still skipped without root. |
+| The simulator's etcd | **Restored:** it has its own comparisons again. The store's contract checks them, the product's and a real etcd's at each boundary. |
+| `LeasesLast...SevenSeconds...` | The short test is sound for an idle log. The case that it dropped is an expected failure now. In 2 minutes, the bug showed with 15 of 20 seeds, so it waits up to 20 minutes, and then showed with all. |
+| The rate of lease extensions (I29) | `LateRenewalsOfALeaseKeepAFixedRate` allows 120 in a minute, and counts 66 to 82. It fails if the extensions' interval is halved. |
+| `StalledRebalanceTest` | Sound. With the executable of 0.5.0, it failed in 6 of 6 runs. A command that the test kills has the status 137, which it refuses. The script's 8 s cannot return, since the cleanup gets 10 s. |
+| `SizeWatchTest` | **Restored:** a new test closes the connection while a notice is pending, and bounds the wait on both sides. |
+| The two tests of a lazy unmount | **Restored:** `WithoutOpenTree.LazyUnmounts` runs them on a mount that cannot keep its files reachable. |
+| `WritesToNewFilesKeepMostOfTheirRate` | **Partly restored.** A second test uses the client that has missed the failover, and bounds its delay to 250 ms. The product still has that delay. |
+| `NewFilesLeaveOutAServerThatIsDown` | Only read. It follows the product. `AbsentSpareTest` covers the size query, and an expected failure the truncate. |
+| `StridedWritesShareTheirParity` | **Restored:** each of the 256 runs also has a limit, of 35%. |
+| `SeededBug.no_fence` | Sound. Without the peers' fence alone, four tests of `scan_fence_test.cc` fail. Without that of the commit record alone, three of `CommitRecordTest` do. |
+| `LargeAppendTest.EndsWhere...` | Only read, and sound. With `EIO` it still requires the other mount's byte, no hole, and at most one request after it. |
+| `ProtectedFilesShareTheirCommits`, `AReaderThatWaitsForSeconds...` | Only read, and sound. The first also bounds each server, and a sibling of the second runs with failover. |
+| `SelfCopyTest.ATreeKeeps...` | The change time cannot be compared, not even for an empty directory: `cp -p` sets each directory's times again. |
+| `--failover-timeout 1h` | `DefaultFailoverTest` now has the default on real processes. |
+| `RecheckLossyPeers` | **Still weak.** The two tests of consecutive losses pass without it. |
+| The oracle's allowances for `ENOSPC` and `EIO`, `EarlyParityTest`, `ShortRollbackTest`, `DirectRingTest`, the tests that drain after a power loss, and the test of the append lock that needs load | **Unchanged, and not reviewed again.** |
+
+Five expected failures had been skipped in the last full run:
+
+| Test | Cause | Now |
+|---|---|---|
+| `added_hosts_shrink_reserve_of_old_files.py` | Its case was fixed. | Deleted. `KnownRebuildReserveIssueTest` shows the case that is open. |
+| `directory_time_goes_back.py` | A rare race. | A simulated test, which shows it with 20 of 20 seeds. |
+| `path_descriptor_of_unlinked_file_is_stale.py` | Its case is fixed from Linux 6.18 on. | There it shows the open case of `stripeflow rm -r`. |
+| `AWriteAdvancesATimeThatIsSlightlyAhead` | With parity on four servers, the write reached one that had the later time. | It has eight servers, and shows the bug with 20 of 20 seeds. |
+| `splice_of_growing_file_has_padding.py` | It needs a preemption between two statements of the kernel. | **Still skipped** unless it shows the bug. It never has, not even in one run on Linux 6.12 with `preempt=full`. |
+
+These cases had no test:
+
+| Case | Test |
+|---|---|
+| A write-back that arrives after its timeout | `TimedOutWriteBackTest`. It was not run with a mutation. |
+| The mount at its thread limit | `ThreadLimitTest`. It fails if the pool or a detached thread aborts at the limit. |
+| A mount's modes across a restore | `MountRestoreTest`. It was not run with a mutation. |
+| A real change of formats | `FormatUpgradeTest` passed 5 of 5 runs from a cluster and a mount of 0.5.0. That case needs `STRIPEFLOW_PREVIOUS_EXECUTABLE`, so `make test` runs only the activation of version 9. |
+| A home that fails between the version and the data | `BufferedWriteRestartTest` already restarts it there, in the simulator. |
+
+### Repeated runs
+
+On 32 cores with a load average of 80 to 260, on the code of 5b078812 and the first commits after it:
+
+| Tests | Runs of each | Failures |
+|---|--:|--:|
+| The 19 cases of `SendfileOfTheLastPage...`, `ASharedLockOfAKilledMount...`, `EndsWhereItsMount...` (also with async I/O), `IsRightAfterConcurrentAppends...`, `ATruncateDropsItsPages...` and `ConcurrentCreateTest` | 20 | 0 |
+| 127 cases of the mount and the metadata service that were added after 0.5.0 | 20 | 0 |
+| 35 cases of the other suites with real processes that were added after 0.5.0, and of `SmallBufferTest` | 20 | 1 |
+| 17 cases on real processes that call `ExpectKnownFailure` or are new here, with one attempt | 20 | 2 |
+| 33 scripts of `tests/known_issues`, with one attempt | 5 | 0 |
+
+The tests of `mount_preloaded_test` were not repeated.
+
+- `AHandledSigtermEndsALargeStalledWriteBesideAnotherThread` failed once. The test was wrong: it took the library's wait for the registration of a buffer for the write, so the signal preceded the write and went to the other thread.
+  A pause of the mount at that time made it fail again. It now waits for the transfer's own system call, and passes with that pause and in 40 of 40 other runs.
+- The bug of `ThatWriteNeedsNoMetadataServiceIfTheMountCannotBeCloned` did not show once, and missed more often [in a guest](older-kernels.md). The test now waits for the root directory's cached attributes to expire, and then showed it at the first attempt in 24 of 24 runs.
+- The bug of `AKilledProcessDoesNotWaitForWriteBack` did not show once, probably because the page was written back before the pause. The further attempts cover that.
