@@ -7,7 +7,7 @@ Two checkpoints of 1,036 MiB were kept, which with their parity is 91% of the ca
 Its fault began 0.3 s into the writes. Each rotation then waited for the rebuild, the return and the protection, and verified every byte of both checkpoints. A slow server was stopped for 160 ms of every 200.
 
 **Result.** In the first run, one write got `ENOSPC`, because [a restarted server forgot which peers lag](bugs/restart-forgets-lagging-peers.md).
-After that fix, none of 29,440 calls failed, 62 GiB were verified, and protection returned each time.
+After that fix, none of 29,440 calls failed, 62 GiB were verified, and protection returned each time. That fix caused worse bugs, and has been removed.
 
 The table is from the second run. It gives the bytes on the disks beyond the data of both checkpoints, so each row includes the fault of the rotation before it. Parity alone would be 14.3%.
 

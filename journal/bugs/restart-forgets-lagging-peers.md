@@ -1,5 +1,7 @@
 # A restarted server forgot which peers lag
 
+**Open.** The fix below was [removed](#removal).
+
 **Found by** 30 [rotations at 90% full](../rotations-at-90-percent.md) on real processes. A model-run test of the operator's tools had seen the same `ENOSPC` once.
 
 **Symptom.** One host missed a checkpoint and returned. Another host restarted during the next checkpoint, and gave `ENOSPC` while the first was half empty.
@@ -27,3 +29,17 @@ The estimate of the old files' size had used the parity of a full group, while a
 **A small remainder.** With large files, the same test stored 44 MiB after the restart instead of about 110, while the added hosts stayed nearly empty. The estimate left a small lag, and a lagging peer's free space makes no server report a shortage.
 The remainder must now exceed the same 1/16 of the disk as any earlier lag. `EarlierLagTest.AddedHostsFillAfterARestartOfTheFullOnes` shows it, and the real cluster stored 116 and 118 MiB.
 The rebuild after that fill lacks room, as it did before this fix, since the restart [forgets the larger reserve](added-hosts-lower-the-reserve.md).
+
+## Removal
+
+A model-run test of the core found two more bugs of the search. Each needed only a clean rolling restart, while the original one needs a fault and a restart.
+
+| Cluster | What the search took for a lag | Effect |
+|---|---|---|
+| Hosts with 2, 2, 1, 1 and 1 disks | The hosts with one disk hold more parity. | Clients filled the whole reserve, and a lost host's rebuild never ended. |
+| 8 equal hosts, and a large file with stripes on 5 | Its spares hold only parity. | The 5 reported no shortage, and every new file got `ENOSPC`. |
+
+Used space cannot tell a missed write from such a difference, and a restarted server has no other record of one. So the search was removed instead of repaired a third time. It is in commit `916eadf7`.
+Both scripts then passed 5 of 5 runs on real processes. The correction of the first write after a start stays.
+
+**Tests.** `RebuildReserveTest.RestartedServers*` fail with the search. `KnownEarlierLagIssueTest` is the expected failure of the original bug.

@@ -3,7 +3,6 @@
 #include "protocol/fragment.h"
 #include "protocol/lost_domains.h"
 #include "protocol/status_messages.h"
-#include "redundancy/space/excluded_bytes.h"
 
 namespace stripeflow {
 namespace {
@@ -20,8 +19,6 @@ constexpr Duration kMinExcessDuration = 2 * kHeartbeatInterval;
 constexpr double kMinMeanFreeFraction = 0.02;
 // The same for the start of a shortage. Parity makes equal disks differ by a few percent.
 constexpr double kMinInitialMeanFreeFraction = 0.1;
-// Of the capacity. The random choice of holders causes smaller differences without any fault.
-constexpr double kMinEarlierLagFraction = 1.0 / 16;
 
 // Until then, the bandwidth of all servers matters more than an even fill.
 bool IsNearlyFull(const SpaceStatus& space) {
@@ -65,9 +62,7 @@ bool IsShortOfSpace(const SpaceStatus& space, std::uint64_t mean_available_bytes
 PeerSpace::PeerSpace(RedundancyContext& context, ReserveKeeper& reserve)
     : context_(context),
       reserve_(reserve),
-      compared_bytes_(context.store.GetStatistics().used_bytes) {
-  if (!context.IsActing() && reserve.CanBorrow()) lag_search_.Spawn(FindEarlierLags());
-}
+      compared_bytes_(context.store.GetStatistics().used_bytes) {}
 
 bool PeerSpace::CheckOverfull(FileId file) {
   if (comparisons_.size() != 0) return is_overfull_;
@@ -102,7 +97,10 @@ Task<> PeerSpace::Compare() {
   for (const Sample& sample : samples) {
     // This server may never be its delegate, and still gets a larger share of the parity.
     if (sample.is_slow) reserve_.NoteLaggingServer(sample.server);
-    RecordLag(sample);
+    const SpaceStatus& space = sample.space;
+    reserve_.RecordLag(sample.server,
+                       std::min(sample.GetLag(), space.available_bytes + space.reserved_bytes),
+                       space.available_bytes);
   }
   reserve_.RecordExcess(ComputeCoveredExcess(SelectPool(samples)));
   reserve_.UpdateLimit();
@@ -121,61 +119,6 @@ Task<> PeerSpace::Compare() {
                                                        : std::nullopt;
   const Duration min_duration = reserve_.HasWatchedServer() ? Duration() : kMinExcessDuration;
   is_overfull_ = (is_short_ && was_short) || (excess_time_ && now - *excess_time_ >= min_duration);
-}
-
-void PeerSpace::RecordLag(const Sample& sample) {
-  const SpaceStatus& space = sample.space;
-  reserve_.RecordLag(sample.server,
-                     std::min(sample.GetLag(), space.available_bytes + space.reserved_bytes),
-                     space.available_bytes);
-}
-
-Task<> PeerSpace::FindEarlierLags() {
-  const ServerId self = context_.server_id();
-  std::set<ServerId> pending;
-  for (const ServerInfo& server : context_.peers.view().servers) {
-    if (server.id != self && server.pool == context_.peers.view().GetPool(self))
-      pending.insert(server.id);
-  }
-  std::set<ServerId> restored;  // During the repair.
-  std::uint64_t sampled_bytes = 0;
-  for (; !pending.empty(); co_await SleepFor(context_.loop, kHeartbeatInterval / 4)) {
-    const StoreStatistics space = context_.store.GetStatistics();
-    const double min_lag = kMinEarlierLagFraction * space.capacity_bytes;
-    // The repair can still add any of the earlier bytes.
-    const bool is_final = !context_.repair.IsRepairing();
-    const bool is_due = space.used_bytes > (is_final ? 0 : sampled_bytes) + min_lag;
-    if (!is_due && is_final) co_return;
-    if (!is_due) continue;
-    sampled_bytes = space.used_bytes;
-    std::vector<ServerId> servers;
-    for (const ServerInfo& server : context_.peers.view().servers) {
-      if (server.HasLiveDisk() && pending.contains(server.id)) servers.push_back(server.id);
-    }
-    std::vector<Sample> lagging;
-    for (const Sample& sample : co_await FetchSamples(std::move(servers))) {
-      if (is_final) pending.erase(sample.server);
-      if (sample.GetLag() > min_lag && (is_final || restored.insert(sample.server).second))
-        lagging.push_back(sample);
-    }
-    if (!lagging.empty()) co_await RestoreLags(std::move(lagging));
-  }
-}
-
-Task<> PeerSpace::RestoreLags(std::vector<Sample> samples) {
-  std::vector<ServerId> servers;
-  servers.reserve(samples.size());
-  for (const Sample& sample : samples) servers.push_back(sample.server);
-  const auto excluded_sizes = co_await MeasureExcludedBytes(context_, std::move(servers));
-  const double min_lag = kMinEarlierLagFraction * context_.store.GetStatistics().capacity_bytes;
-  for (const Sample& sample : samples) {
-    const std::uint64_t excluded_bytes = excluded_sizes.at(sample.server);
-    // That is an estimate. An added server that counts as lagging would not relieve full ones.
-    if (excluded_bytes + min_lag >= sample.GetLag() && !reserve_.IsWatched(sample.server)) continue;
-    reserve_.RestoreLag(sample.server, sample.space.used_bytes, excluded_bytes);
-    RecordLag(sample);
-  }
-  reserve_.UpdateLimit();
 }
 
 std::vector<ServerId> PeerSpace::ChoosePeers() const {

@@ -37,12 +37,6 @@ class PeerSpace {
   // Takes `file` as a sample of those that have grown by `added_bytes`, and then compares.
   Task<> CompareAfterWrites(FileId file, std::uint64_t added_bytes);
   Task<> Compare();
-  void RecordLag(const Sample& sample);
-  // The reserve knows only the lags that arise while this process runs. This compares the space
-  // with that of each server of the pool, until this server's repair has ended and each has
-  // replied.
-  Task<> FindEarlierLags();
-  Task<> RestoreLags(std::vector<Sample> samples);
   std::vector<ServerId> ChoosePeers() const;
   // Leaves out the servers that do not answer.
   Task<std::vector<Sample>> FetchSamples(std::vector<ServerId> servers);
@@ -61,7 +55,6 @@ class PeerSpace {
   bool is_short_ = false;
   bool is_overfull_ = false;
   TaskScope comparisons_;
-  TaskScope lag_search_;
 };
 
 }  // namespace stripeflow

@@ -28,15 +28,6 @@ class ReserveKeeper {
   // `server` holds `lag_bytes` less than this one, and has room for them. `available_bytes` are
   // below its limit.
   void RecordLag(ServerId server, std::uint64_t lag_bytes, std::uint64_t available_bytes);
-  // Watches a `server` whose lag precedes this process, and which holds `used_bytes`. This server
-  // has `excluded_bytes` of files without `server` in their set. Call RecordLag afterwards.
-  void RestoreLag(ServerId server, std::uint64_t used_bytes, std::uint64_t excluded_bytes) {
-    NoteLaggingServer(server);
-    if (!IsWatched(server)) return;
-    Lag& lag = lags_[server];
-    lag.min_used_bytes = std::min(lag.min_used_bytes, used_bytes);
-    lag.excluded_bytes = excluded_bytes;
-  }
   // Half of the peers hold at least `size` bytes less than this server, and have room for them
   // below their limits. The random choice of holders causes that without any fault.
   void RecordExcess(std::uint64_t size) { excess_bytes_ = size; }
