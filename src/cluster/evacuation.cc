@@ -51,9 +51,11 @@ SpaceDemand EstimateDemand(const ClusterView& view, const ServerSnapshot& draine
       return data_sizes[index] *
              std::max(1.0, layout.stripe_count * GetParityFraction(view, servers));
     };
+    // Without a disk of the largest domain, new groups need less parity, but the stored ones stay.
+    const double added_parity_size =
+        get_parity_size(remaining) - get_parity_size(ListRemainingServers(view, layout, kNoServer));
     const double size = drained.status->space.used_bytes * ((data_sizes[index] + 1) / total_size) +
-                        get_parity_size(remaining) -
-                        get_parity_size(ListRemainingServers(view, layout, kNoServer));
+                        std::max(added_parity_size, 0.0);
     for (const ServerId id : remaining) demand[id] += size / remaining.size();
   }
   return demand;

@@ -177,6 +177,15 @@ TEST_F(DrainSafetyTest, AShardDoesNotMoveWithoutRoomForMoreParityInItsServerSet)
   EXPECT_TRUE(IsOk(file_->Write(0, data_)));
 }
 
+// Without that disk, new groups need less parity than the stored ones have.
+TEST(DrainEstimateTest, ADiskOfTheLargestDomainIsDrained) {
+  TestCluster cluster({"--servers", "13", "--failure-domains", "12", "--redundancy", "parity2"});
+  Client client = cluster.Connect({.timeout = 30s});
+  File file = GetValue(client.Open("/file", kCreate));
+  ASSERT_TRUE(IsOk(file.Write(0, GenerateBytes(16 * kMiB, 1))));
+  EXPECT_TRUE(IsOk(cluster.Run({"server", "drain", "--id", "0", "--migrate"})));
+}
+
 TEST_F(DrainSafetyTest, TheSecondOfTwoDrainsCopiesAFileThatWouldKeepOneDisk) {
   StartCluster({});
   ASSERT_TRUE(IsOk(RunDrain("1", "--keep")));
