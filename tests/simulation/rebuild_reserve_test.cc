@@ -40,11 +40,27 @@ class RebuildReserveTest : public testing::Test {
   void CutPowerOfDomain(ServerId first) {
     for (const ServerId id : scenario_->ListDomain(first)) GetServer(id).CutPower();
   }
+  void WaitForRebuild(ServerId id) {
+    const auto is_rebuilt = [&] { return scenario_->GetView().FindServer(id)->shard.is_rebuilt; };
+    ASSERT_TRUE(scenario_->RunUntil(is_rebuilt, 5min, "expected a rebuild"));
+  }
   void WaitForRebuildOfDomain(ServerId first) {
-    for (const ServerId id : scenario_->ListDomain(first)) {
-      const auto is_rebuilt = [&] { return scenario_->GetView().FindServer(id)->shard.is_rebuilt; };
-      ASSERT_TRUE(scenario_->RunUntil(is_rebuilt, 5min, "expected a rebuild"));
+    for (const ServerId id : scenario_->ListDomain(first))
+      ASSERT_NO_FATAL_FAILURE(WaitForRebuild(id));
+  }
+  void RestartServers() {
+    for (const auto& server : scenario_->servers()) {
+      server->Kill();
+      server->Start();
+      scenario_->RunFor(3s);
     }
+  }
+  // Returns the size of `file` before the write that fails.
+  std::uint64_t AppendUntilFull(TrackedFile& file, std::uint64_t size) {
+    scenario_->history.allowances().is_disk_full = true;
+    while (scenario_->Run(scenario_->client().Write(file, {{size, kFileSize}}, 10s)).ok())
+      size += kFileSize;
+    return size;
   }
 
   ClusterConfig config_ = {
@@ -305,10 +321,7 @@ TEST_F(RebuildReserveTest, FileFromBeforeAnAdditionBorrowsNothingFromThatServer)
   GetServer(config_.server_count).Start();
   ASSERT_TRUE(scenario_->RunUntilHealthy());
   scenario_->RunFor(3s);
-  scenario_->history.allowances().is_disk_full = true;
-  std::uint64_t size = 0;
-  while (scenario_->Run(scenario_->client().Write(file, {{size, kFileSize}}, 10s)).ok())
-    size += kFileSize;
+  AppendUntilFull(file, 0);
   EXPECT_NEAR(GetServer(0).GetStatus().space.used_bytes, capacity, capacity / 20);
 }
 
@@ -332,6 +345,32 @@ TEST_F(RebuildReserveTest, ClusterThatIsAlreadyFullerKeepsReadingAndDeleting) {
   scenario_->Write(scenario_->CreateFile("/new"), {0, kFileSize});
 }
 
+// The hosts with one disk hold more parity than the others, without any fault.
+TEST_F(RebuildReserveTest, RestartedServersKeepTheirReservesBesideHostsWithMoreDisks) {
+  config_.server_count = 7;
+  config_.domain_count = 5;
+  scenario_.emplace(config_);
+  FillCluster();
+  RemoveFiles(files_.size() / 3);
+  RestartServers();
+  FillCluster();
+  CutPowerOfDomain(0);
+  WaitForRebuildOfDomain(0);
+}
+
+TEST_F(RebuildReserveTest, RestartedServersLeaveNewFilesToTheSparesOfALargeFile) {
+  config_.server_count = 8;
+  scenario_.emplace(config_);
+  TrackedFile& file = scenario_->CreateFile("/large", 5);
+  std::uint64_t size = 0;
+  for (; size < 8 * kMiB; size += kFileSize) scenario_->Write(file, {size, kFileSize});
+  RestartServers();
+  AppendUntilFull(file, size);
+  scenario_->RunFor(10s);  // The servers report their shortage.
+  FillCluster();
+  EXPECT_FALSE(files_.empty());
+}
+
 using KnownRebuildReserveIssueTest = RebuildReserveTest;
 
 // An expected failure: a server knows the additions only since its start.
@@ -348,6 +387,45 @@ TEST_F(KnownRebuildReserveIssueTest, LargerReserveOfOldFilesSurvivesARestart) {
   scenario_->RunFor(5s);
   const bool is_kept = GetServer(0).GetStatus().space.capacity_bytes < 1.05 * initial_capacity;
   test::ExpectKnownFailure(is_kept, /*failure=*/false, /*success=*/true);
+}
+
+// An expected failure: the other disk of the host gets all copies, since they keep the groups
+// whole.
+TEST_F(KnownRebuildReserveIssueTest, DrainLeavesTheOtherDiskOfItsHostRoomForAnOpenFile) {
+  config_.server_count = 8;
+  config_.domain_count = 4;
+  scenario_.emplace(config_);
+  scenario_->RunFor(3s);
+  TrackedFile& previous = scenario_->CreateFile("/previous");
+  const std::uint64_t capacity = GetServer(0).GetStatus().space.capacity_bytes;
+  std::uint64_t size = 0;
+  for (; GetServer(0).GetStatus().space.used_bytes < 0.55 * capacity; size += kFileSize)
+    scenario_->Write(previous, {size, kFileSize});
+  TrackedFile& next = scenario_->CreateFile("/next");
+  scenario_->Run(scenario_->SetEvacuating(0, true));
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(0));
+  RestartServers();  // They forget what they have stored for other shards.
+  test::ExpectKnownFailure(AppendUntilFull(next, 0) > size / 5, /*failure=*/false,
+                           /*success=*/true);
+}
+
+// An expected failure: only the three spares of a file with one stripe can take its data.
+TEST_F(KnownRebuildReserveIssueTest, FullClusterRebuildsALargeFileWithOneStripe) {
+  config_.server_count = 24;
+  config_.store.capacity = 2 * kMiB;
+  scenario_.emplace(config_);
+  TrackedFile& file = scenario_->CreateFile("/narrow", 1);
+  for (std::uint64_t size = 0; size < 4 * kFileSize; size += kFileSize)
+    scenario_->Write(file, {size, kFileSize});
+  for (int round = 0; round < 3; ++round) {
+    FillCluster();
+    scenario_->RunFor(10s);  // The servers report their shortage.
+  }
+  const ServerId home = scenario_->GetHome(file, 0).id();
+  GetServer(home).CutPower();
+  scenario_->RunFor(2min);
+  test::ExpectKnownFailure(scenario_->GetView().FindServer(home)->shard.is_rebuilt,
+                           /*failure=*/false, /*success=*/true);
 }
 
 }  // namespace
