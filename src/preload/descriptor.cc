@@ -75,9 +75,9 @@ std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size) {
   return key;
 }
 
-bool IsOnMount(int descriptor) {
-  return QueryKernel(descriptor) || QueryKernel(descriptor, S_IFDIR);
-}
+bool IsMountDirectory(int descriptor) { return QueryKernel(descriptor, S_IFDIR).has_value(); }
+
+bool IsOnMount(int descriptor) { return QueryKernel(descriptor) || IsMountDirectory(descriptor); }
 
 void ForgetDescriptor(int descriptor) {
   if (!IsCacheable(descriptor)) return;

@@ -20,6 +20,7 @@ struct FileKey {
 // large `transfer_size` bypasses the cache.
 std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size);
 
+bool IsMountDirectory(int descriptor);
 // Whether `descriptor` refers to a regular file or a directory of such a mount.
 bool IsOnMount(int descriptor);
 

@@ -8,10 +8,12 @@
 #include "base/run_on_executor.h"
 #include "fuse/data/shim_transfer.h"
 #include "fuse/mount.h"
+#include "fuse/operations/directory_lock_operations.h"
 #include "fuse/operations/namespace_operations.h"
 #include "fuse/operations/sync_operation.h"
 #include "fuse/operations/user_operations.h"
 #include "fuse/operations/window_operation.h"
+#include "mount_protocol/directory_lock_ioctl.h"
 #include "mount_protocol/removal_ioctl.h"
 
 namespace stripeflow::mount {
@@ -104,6 +106,12 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
     shard.mount().GetNamespaceShard().Submit(
         Request(raw), RemoveNames, id, std::string(message.names.begin(), message.names.end()),
         message.are_directories != 0);
+  } else if (!is_regular &&
+             (command == kLockDirectoryIoctl || command == kWaitForDirectoryLockIoctl)) {
+    shard.mount().GetNamespaceShard().Submit(
+        Request(raw, IoCall{.name = "lock", .file = id, .kind = IoCallKind::kLock}),
+        command == kLockDirectoryIoctl ? LockDirectory : WaitForDirectoryLock, id, file->fh,
+        ReadMessage<int>(input, input_size));
   } else if (command == kGetUserQuotaIoctl || command == kGetGroupQuotaIoctl) {
     const OwnerKind kind = command == kGetUserQuotaIoctl ? OwnerKind::kUser : OwnerKind::kGroup;
     shard.Submit(Request(raw), GetQuota, kind, ReadMessage<QuotaMessage>(input, input_size));

@@ -14,10 +14,6 @@
 namespace stripeflow::mount {
 namespace {
 
-// The kernel reports the last close of a file after close has returned. So a non-blocking flock
-// waits this long for a lock that its holder may already have given up. So does fcntl for an open
-// file description lock, and where a close may send no flush request.
-constexpr Duration kReleaseGracePeriod = 250ms;
 constexpr Duration kOwnerPollInterval = 250ms;
 
 FileLock MakeUnlock(const LockHolders::Key& owner) {
@@ -54,12 +50,6 @@ Task<Status> DeflateRange(Shard& shard, pid_t thread_id, FileNode& node, FileLoc
   if (lock.end != kLockToEnd) lock.end = start + (lock.end - lock.start);
   lock.start = start;
   co_return Status();
-}
-
-Task<Status> CheckNotLost(Shard& shard, SessionId session) {
-  const Status status = co_await shard.link().VerifyLocks(session);
-  if (status.ok()) co_return Status();
-  co_return Status(ENOLCK, status.message());
 }
 
 // Gives up what the request for `lock` may have acquired, although its call has failed.
@@ -311,6 +301,12 @@ FileLock ConvertFlockOperation(int operation, std::uint64_t owner) {
   if ((operation & LOCK_SH) != 0) lock.mode = LockMode::kShared;
   if ((operation & LOCK_EX) != 0) lock.mode = LockMode::kExclusive;
   return lock;
+}
+
+Task<Status> CheckNotLost(Shard& shard, SessionId session) {
+  const Status status = co_await shard.link().VerifyLocks(session);
+  if (status.ok()) co_return Status();
+  co_return Status(ENOLCK, status.message());
 }
 
 Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) {

@@ -7,6 +7,14 @@
 // fcntl and flock locks, which the metadata service grants for the whole cluster.
 namespace stripeflow::mount {
 
+// The kernel reports the last close of a file after close has returned. So a non-blocking flock
+// waits this long for a lock that its holder may already have given up. So does fcntl for an open
+// file description lock, and where a close may send no flush request.
+inline constexpr Duration kReleaseGracePeriod = 250ms;
+
+// Fails with ENOLCK if `session` has lost its locks. It is 0 for an owner without any.
+Task<Status> CheckNotLost(Shard& shard, SessionId session);
+
 // libfuse passes `range` relative to the start of the file.
 FileLock ConvertFcntlLock(const struct flock& range, std::uint64_t owner);
 FileLock ConvertFlockOperation(int operation, std::uint64_t owner);

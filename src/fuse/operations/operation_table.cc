@@ -12,6 +12,7 @@
 #include "fuse/operations/attribute_operations.h"
 #include "fuse/operations/backing_operations.h"
 #include "fuse/operations/data_operations.h"
+#include "fuse/operations/directory_lock_operations.h"
 #include "fuse/operations/directory_operations.h"
 #include "fuse/operations/extended_attribute_operations.h"
 #include "fuse/operations/handle_operations.h"
@@ -194,7 +195,8 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
     SubmitToNamespaceShard(raw, MakeMetadataCall("readdir", id), ReadDirectory, id,
                            reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
   };
-  table.releasedir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
+  table.releasedir = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+    ReleaseDirectoryLock(GetMount(raw), id, file->fh);
     GetMount(raw).cursors().ReleaseCursor(reinterpret_cast<DirectoryCursor*>(file->fh));
     fuse_reply_err(raw, 0);
   };
