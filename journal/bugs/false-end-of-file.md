@@ -17,8 +17,6 @@ Inflating only for `O_DIRECT` would have left `copy_file_range` wrong. A second 
 - `statx` with `AT_STATX_DONT_SYNC` now shows the [inflated size](inflation-is-visible.md) of every open file. So does a loop device, on kernels that take its size from the inode.
 - An append gets `ESTALE` once if it starts while the size is unknown, and is the first of the open file that the mount cannot restart.
   If it is the first under a `ulimit -f` that was set after the `open`, it gets `SIGXFSZ`.
-- Without ptrace access, the first `SEEK_END` gives `EIO` on a file that is opened again after `umount -l` has ended the mount's clone, since its inode may still be inflated. Release 0.5.0 succeeds there.
-  `SeeksSucceedAfterALazyUnmount` hit that once at a load of 250, so it now opens a new file in each round, and `tests/known_issues/seek_after_lazy_unmount_fails.py` expects the failure.
 - The first extension within 3 s of a watcher's exit waits 1 s.
 
 | Call | Least time before, ms | After | The mount's CPU time before, ms | After |
@@ -26,6 +24,9 @@ Inflating only for `O_DIRECT` would have left `copy_file_range` wrong. A second 
 | `read` | 1.3, 1.0 | 1.3, 1.1 | 2.0, 1.2 | 1.8, 1.7 |
 | `SEEK_END` | 0.9, 1.0 | 2.5, 2.3 | 1.3, 1.6 | 3.9, 3.3 |
 | `sendfile` | 1.0, 1.0 | 3.3, 3.4 | 1.3, 1.2 | 3.6, 3.5 |
+
+**A regression, now fixed.** Without ptrace access, `SEEK_END` and `sendfile` gave `EIO` on a file that was opened again after `umount -l` had ended the mount's clone, since the mount could not verify that the earlier inflation had ended.
+It now relies on the reply that precedes the `open`, and sends no notification that would make the kernel discard it. A first attempt accepted only the seek's own reply, which left `sendfile` failing.
 
 **Open.** A paused mount still has the old size while the inode cannot be inflated: the host has the file open for appending, has its last page cached, has a lone writer under `ulimit -f`, or is within a millisecond of `SEEK_END`.
 On a read-only mount, `SEEK_END` by a thread outside the PID namespace ends the inflation until the last close.

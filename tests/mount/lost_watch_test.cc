@@ -6,7 +6,6 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
-#include <array>
 #include <deque>
 #include <filesystem>
 #include <future>
@@ -198,21 +197,35 @@ TEST_F(UntracedLostWatchTest, AnAppendBesideAReaderWaitsWhileTheSizeIsUnknown) {
 
 TEST_F(UntracedLostWatchTest, SeeksSucceedAfterALazyUnmount) {
   WriteWholeFile(GetSecondPath("file"), "text");
-  // A file that was inflated in an earlier round would show a known bug: see
-  // tests/known_issues/seek_after_lazy_unmount_fails.py.
-  const std::array names = {"0", "1", "2", "3", "4"};
-  for (const char* name : names) WriteWholeFile(GetSecondPath(name), "text");
+  WriteWholeFile(GetSecondPath("other"), "text");
   const FileDescriptor root = OpenFile(first_mount().path(), O_RDONLY);
   std::optional<FileDescriptor> file = OpenFile(GetPath("file"));
   ASSERT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", first_mount().path()})));
   EXPECT_EQ(::lseek(file->get(), 0, SEEK_END), 4);
   // The mount closes its hidden directory at some time after this.
   file.reset();
-  for (const char* name : names) {
+  for (int round = 0; round < 5; ++round) {
     std::this_thread::sleep_for(100ms);
-    const FileDescriptor other(::openat(root.get(), name, O_RDONLY));
+    const FileDescriptor other(::openat(root.get(), "other", O_RDONLY));
     EXPECT_EQ(::lseek(other.get(), 0, SEEK_END), 4);
   }
+}
+
+TEST_F(UntracedLostWatchTest, AFileThatIsReopenedAfterALazyUnmountHasItsSize) {
+  for (const char* name : {"sought", "copied"}) {
+    WriteWholeFile(GetSecondPath(name), "text");
+    ASSERT_TRUE(IsInflated(OpenFile(GetPath(name), O_RDONLY)));
+  }
+  const FileDescriptor root = OpenFile(first_mount().path(), O_RDONLY);
+  ASSERT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", first_mount().path()})));
+  // The mount closes its hidden directory at some time after this.
+  std::this_thread::sleep_for(1s);
+  WriteWholeFile(GetSecondPath("sought"), "longer text");
+  const FileDescriptor sought(::openat(root.get(), "sought", O_RDONLY));
+  EXPECT_EQ(::lseek(sought.get(), 0, SEEK_END), 11);
+  const FileDescriptor copied(::openat(root.get(), "copied", O_RDONLY));
+  const FileDescriptor target(::memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_EQ(::sendfile(target.get(), copied.get(), nullptr, kUnitSize), 4);
 }
 
 // The descriptor is not inflated, because it may append.

@@ -27,6 +27,13 @@ bool IsForReading(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 bool IsForWriting(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 bool IsForAppending(int flags) { return IsForWriting(flags) && (flags & O_APPEND) != 0; }
 
+// Whether the mount had a HiddenMount's clone, and has given it up after a lazy unmount.
+bool HasCloneEnded(const KernelConnection& connection) {
+  const std::weak_ptr<const void>& token = connection.hidden_mount;
+  const std::weak_ptr<const void> empty;
+  return token.expired() && (token.owner_before(empty) || empty.owner_before(token));
+}
+
 }  // namespace
 
 KernelSize::KernelSize(const KernelAccess& access, FileId file, const std::uint64_t& file_size,
@@ -80,6 +87,10 @@ void KernelSize::AddHandle(int flags) {
   if (!std::exchange(is_open_, true)) {
     DiscardPendingReplies();
     hidden_mount_ = access_.connection.hidden_mount.lock();
+    // The opener's lookup or getattr reply has ended the inflation, which the mount may be unable
+    // to verify. See RaiseSize.
+    if (!IsForWriting(flags) && !is_inflated() && HasCloneEnded(access_.connection))
+      inflated_size_ = 0;
   }
   if (IsForAppending(flags)) {
     ForbidInflation();
@@ -303,6 +314,9 @@ Task<> KernelSize::RaiseSize() {
   const std::uint64_t required_size = file_size_;
   while (true) {
     co_await WaitUntilIdle();
+    // A notification would make the kernel discard the reply that ends the inflation.
+    if (!is_open_ && is_inflated() && !StaysInflated() && HasCloneEnded(access_.connection))
+      co_return;
     const std::uint64_t size = file_size_;
     const std::uint64_t old_size = size_;
     const std::uint64_t covered_size = size < kInflationStep ? DeflateOffset(old_size) : old_size;
