@@ -37,8 +37,12 @@ class ScanPageBuilder {
     reply_.watermark = store.GetVariable(Variable::kFileIdWatermark);
     const LogPosition min_position =
         request_.is_stale ? 0 : store.GetVariable(Variable::kStablePosition);
-    SF_CO_ASSIGN_OR_RETURN(const std::vector<FileListing> files,
+    SF_CO_ASSIGN_OR_RETURN(std::vector<FileListing> files,
                            co_await store.ListFiles(request_.cursor.file, limit, min_position));
+    std::optional<ScanCursor> next_page;
+    if (files.size() == limit) next_page = ScanCursor{files.back().file + 1};
+    if (!request_.is_stale && context_.peers.GetServerCount() > kMaxOwnLookupServerCount)
+      SF_CO_RETURN_IF_ERROR(co_await RemoveForeignFiles(files));
     for (const FileListing& listing : files) {
       ScanCursor cursor{listing.file};
       if (listing.file == request_.cursor.file) cursor = request_.cursor;
@@ -51,30 +55,28 @@ class ScanPageBuilder {
         if (!has_room) break;
       }
     }
-    if (!reply_.next && files.size() == limit) reply_.next = ScanCursor{files.back().file + 1};
-    if (!request_.is_stale && context_.peers.GetServerCount() > kMaxOwnLookupServerCount)
-      SF_CO_RETURN_IF_ERROR(co_await RemoveForeignFiles());
+    if (!reply_.next) reply_.next = next_page;
     const auto check_layout = [this](std::size_t index) {
       return CheckLayout(reply_.files[index]);
     };
     co_return co_await TryForEach(reply_.files.size(), limit, check_layout);
   }
 
-  // In a large cluster, most files of this server lack the requester.
-  Task<Status> RemoveForeignFiles() {
+  // In a large cluster, most files of this server lack the requester, and so have no members.
+  Task<Status> RemoveForeignFiles(std::vector<FileListing>& files) {
     std::set<FileId> foreign_files;
     const auto check_file = [&](std::size_t index) -> Task<Status> {
-      const ScannedFile& scanned = reply_.files[index];
-      if (scanned.state.is_deleted) co_return Status();
-      const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);
+      const FileListing& listing = files[index];
+      if (listing.state.is_deleted) co_return Status();
+      const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(listing.file);
       if (layout.ok() && !IsInServerSet(**layout, request_.requester.server))
-        foreign_files.insert(scanned.file);
+        foreign_files.insert(listing.file);
       co_return layout.status().code() == ESTALE ? Status() : layout.status();
     };
     SF_CO_RETURN_IF_ERROR(
-        co_await TryForEach(reply_.files.size(), context_.options.page_size, check_file));
-    std::erase_if(reply_.files,
-                  [&](const ScannedFile& scanned) { return foreign_files.contains(scanned.file); });
+        co_await TryForEach(files.size(), context_.options.page_size, check_file));
+    std::erase_if(files,
+                  [&](const FileListing& listing) { return foreign_files.contains(listing.file); });
     co_return Status();
   }
 
