@@ -52,9 +52,9 @@ class FlowScheduler {
   // `byte_count` more bytes of `flow` are durable or sent.
   void RecordTransfer(Flow& flow, std::uint64_t byte_count);
   // Call after flows have waited for a reason other than this server's speed.
+  void ResetRate() { load_.ResetRate(); }
   // The bytes that the admitted flows have yet to transfer.
   std::uint64_t GetBacklogSize() const { return load_.backlog_size(); }
-  void ResetRate() { load_.ResetRate(); }
 
   // These end `flow` and may destroy it. They do nothing if it has already ended.
   void CompleteFlow(Flow& flow);

@@ -1,5 +1,7 @@
 #include "server/flows/write_service.h"
 
+#include <algorithm>
+
 namespace stripeflow {
 namespace {
 
@@ -68,10 +70,16 @@ bool WriteService::LacksRoom(const WriteRequest& request) const {
 
 // The limit keeps a file that is too large for its servers from filling its spares.
 bool WriteService::DecideDisplacement(const WriteRequest& request) {
-  if (!request.allows_bypass || !LacksRoom(request)) return false;
-  const std::uint64_t copied_size = resources_.context.redundancy.GetStatistics().copied_bytes;
-  if (displaced_size_ >= resources_.delegated_size + copied_size) return false;
-  displaced_size_ += request.byte_count;
+  const ServerContext& context = resources_.context;
+  const std::uint64_t used_size = context.store.GetStatistics().used_bytes;
+  const std::uint64_t freed_size = used_size_ - std::min(used_size_, used_size);
+  used_size_ = used_size;
+  const std::uint64_t foreign_size =
+      resources_.delegated_size + context.redundancy.GetStatistics().copied_bytes;
+  settled_size_ = std::clamp(settled_size_ + freed_size,
+                             foreign_size - std::min(foreign_size, used_size), foreign_size);
+  if (settled_size_ == foreign_size || !request.allows_bypass || !LacksRoom(request)) return false;
+  settled_size_ += request.byte_count;
   return true;
 }
 

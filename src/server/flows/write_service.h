@@ -35,7 +35,9 @@ class WriteService {
 
   WriteResources resources_;
   std::uint64_t revoked_credit_count_ = 0;
-  std::uint64_t displaced_size_ = 0;  // See DecideDisplacement.
+  // The part of the data of other shards for which stripes were handed off, or which may be freed.
+  std::uint64_t settled_size_ = 0;
+  std::uint64_t used_size_ = 0;  // Of the store, at the last DecideDisplacement.
   TaskScope existence_checks_;
 };
 
