@@ -179,7 +179,11 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
         (context_.repair.has_lost_records() || window[index].live_extents.empty())) {
       co_return Status();
     }
-    if (context_.throttle.IsForegroundActive()) {
+    // A pull that nothing needs must not take the reserve of a rebuild.
+    const bool lacks_room =
+        entry.state == FragmentState::kRemote &&
+        !context_.store.HasFreeSpace(kConcurrentPullCount * entry.fragment.GetSize());
+    if (lacks_room || context_.throttle.IsForegroundActive()) {
       is_at_home = false;
       co_return Status();
     }

@@ -285,10 +285,15 @@ Task<Status> FragmentRecovery::StoreData(FileId file, const FragmentEntry& entry
   SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, entry));
   // An earlier incarnation may be an acting owner, which accepts more data than this disk holds.
   // That data can stay at its delegate, but new parity needs room here.
-  const bool is_limited_pull =
-      entry.state == FragmentState::kRemote && entry.fragment.version < context_.GetFirstVersion();
-  const std::uint64_t pull_size = is_limited_pull ? data.view.size() : 0;
-  if (pull_size != 0 && pending_pull_bytes_ + pull_size > GetSpareBytes(context_.store)) {
+  // This incarnation may have handed data off for lack of room, and must keep its rebuild reserve.
+  const std::uint64_t pull_size = entry.state == FragmentState::kRemote ? data.view.size() : 0;
+  const auto has_room = [&] {
+    const Store& store = context_.store;
+    const std::uint64_t size = pending_pull_bytes_ + pull_size;
+    if (entry.fragment.version < context_.GetFirstVersion()) return size <= GetSpareBytes(store);
+    return store.HasFreeSpace(size) || store.GetStatistics().withheld_bytes == 0;
+  };
+  if (pull_size != 0 && !has_room()) {
     co_return MakeError(ENOSPC, "the disk is full: no room for size={} from delegate={}", pull_size,
                         entry.delegate);
   }
