@@ -158,7 +158,10 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     return committer_.GetVariable(variable);
   }
   LogPosition GetMaxMemberPosition(ServerId home) const override {
-    return committer_.GetMaxMemberPosition(home);
+    return committer_.GetMaxMemberPosition(home, kMaxIncarnation + 1);
+  }
+  LogPosition GetMaxEarlierMemberPosition(const Dependency& home) const override {
+    return committer_.GetMaxMemberPosition(home.server, home.incarnation);
   }
   LogPosition GetPeerPosition(ServerId server) const override {
     return committer_.GetPeerPosition(server);

@@ -199,6 +199,10 @@ class Store {
   virtual std::uint64_t GetVariable(Variable variable) const = 0;
   // An upper bound of `home_position` over the members of `home` in all groups ever committed.
   virtual LogPosition GetMaxMemberPosition(ServerId home) const = 0;
+  // The same over the members that incarnations before `home.incarnation` have acknowledged.
+  virtual LogPosition GetMaxEarlierMemberPosition(const Dependency& home) const {
+    return GetMaxMemberPosition(home.server);
+  }
   // The highest position of `server` in a committed PutPeerPositions, or 0.
   virtual LogPosition GetPeerPosition(ServerId /*server*/) const { return 0; }
   virtual StoreStatistics GetStatistics() const = 0;

@@ -20,8 +20,8 @@ class ScanPageBuilder {
   ScanPageBuilder(RedundancyContext& context, const ScanRequest& request)
       : context_(context),
         request_(request),
-        has_members_(request.includes_copies || context.store.GetMaxMemberPosition(
-                                                    request.requester.server) > request.position) {}
+        has_members_(request.includes_copies || context.store.GetMaxEarlierMemberPosition(
+                                                    request.requester) > request.position) {}
 
   Task<Result<ScanReply>> Build() {
     if (request_.lists_files) SF_CO_RETURN_IF_ERROR(co_await AddFiles());

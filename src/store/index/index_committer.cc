@@ -35,15 +35,21 @@ IndexCommitter::IndexCommitter(EventLoop& loop, Executor& executor, Index& index
       updater_(std::make_shared<IndexUpdater>(index, summary)),
       position_(summary.head->cursor.previous_position),
       variables_(summary.variables),
-      member_positions_(summary.member_positions),
-      peer_positions_(summary.peer_positions) {}
+      peer_positions_(summary.peer_positions) {
+  for (const auto& [home, position] : summary.member_positions)
+    member_positions_[{home, 0}] = position;
+}
 
 std::uint64_t IndexCommitter::GetVariable(Variable variable) const {
   return GetOrZero(variables_, variable);
 }
 
-LogPosition IndexCommitter::GetMaxMemberPosition(ServerId home) const {
-  return GetOrZero(member_positions_, home);
+LogPosition IndexCommitter::GetMaxMemberPosition(ServerId home, Incarnation end_incarnation) const {
+  LogPosition position = 0;
+  const auto end = member_positions_.lower_bound({home, end_incarnation});
+  for (auto entry = member_positions_.lower_bound({home, 0}); entry != end; ++entry)
+    position = std::max(position, entry->second);
+  return position;
 }
 
 LogPosition IndexCommitter::GetPeerPosition(ServerId server) const {
@@ -124,7 +130,10 @@ void IndexCommitter::FinishUpdate(Update& update) {
 void IndexCommitter::RecordChanges(const IndexChanges& changes) {
   for (const SegmentUsage& usage : changes.segments) segments_.UpdateUsage(usage);
   for (const auto& [variable, value] : changes.variables) variables_[variable] = value;
-  for (const auto& [home, position] : changes.member_positions) member_positions_[home] = position;
+  for (const auto& [key, position] : changes.incarnation_positions) {
+    LogPosition& highest = member_positions_[key];
+    highest = std::max(highest, position);
+  }
   for (const auto& [server, position] : changes.peer_positions) peer_positions_[server] = position;
   needs_purge_ = changes.needs_purge;
   if (changes.cursor) {

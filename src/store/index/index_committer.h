@@ -36,7 +36,8 @@ class IndexCommitter {
   bool is_purging() const { return needs_purge_ && !is_index_read_only_; }
   bool is_idle() const { return !is_running_ && queued_.empty(); }
   std::uint64_t GetVariable(Variable variable) const;
-  LogPosition GetMaxMemberPosition(ServerId home) const;
+  // An upper bound for the incarnations of `home` below `end_incarnation`.
+  LogPosition GetMaxMemberPosition(ServerId home, Incarnation end_incarnation) const;
   LogPosition GetPeerPosition(ServerId server) const;
 
   // Resumes the purges that an earlier run left unfinished.
@@ -76,7 +77,8 @@ class IndexCommitter {
   std::uint64_t applied_size_ = 0;
   std::uint64_t purge_step_count_ = 0;
   std::map<Variable, std::uint64_t> variables_;
-  std::map<ServerId, LogPosition> member_positions_;
+  // The index has one bound for all incarnations, which counts for incarnation 0.
+  IncarnationPositions member_positions_;
   std::map<ServerId, LogPosition> peer_positions_;
   LifetimeGuard guard_;
 };

@@ -300,6 +300,10 @@ Status IndexUpdater::ApplyRecord(const PutGroup& record, const DataAddress& addr
   Save(MakeRecordKey(record.file, RecordKind::kGroup, group.id), StoredGroup{group, address});
   for (const GroupMember& member : group.members) {
     Save(MakeMemberKey(record.file, group.id, member), StoredMember{group.id, member});
+    LogPosition& position =
+        changes_
+            .incarnation_positions[{member.fragment.home, GetIncarnation(member.home_position)}];
+    position = std::max(position, member.home_position);
     LogPosition& highest = member_positions_[member.fragment.home];
     if (member.home_position > highest) {
       highest = changes_.member_positions[member.fragment.home] = member.home_position;

@@ -10,6 +10,9 @@
 
 namespace stripeflow {
 
+// The highest `home_position` of group members, by their home and its incarnation.
+using IncarnationPositions = std::map<std::pair<ServerId, Incarnation>, LogPosition>;
+
 // What one update of the index changed.
 struct IndexChanges {
   // One for each entry of the applied batches.
@@ -17,6 +20,7 @@ struct IndexChanges {
   std::vector<SegmentUsage> segments;
   std::map<Variable, std::uint64_t> variables;
   std::map<ServerId, LogPosition> member_positions;
+  IncarnationPositions incarnation_positions;  // Of all applied groups.
   std::vector<ServerPosition> peer_positions;  // The raised ones, in order.
   // The end of the applied batches.
   std::optional<LogCursor> cursor;

@@ -82,6 +82,24 @@ TEST_F(RecordsTest, ListsTheMembersOfGroups) {
   EXPECT_EQ(store->GetMaxMemberPosition(8), 0);
 }
 
+TEST_F(RecordsTest, BoundsTheMemberPositionsOfEarlierIncarnations) {
+  const auto append_member = [this](GroupId id, LogPosition position) {
+    PutGroup record = MakeGroup(1, id, 100, {2});
+    record.group.members[0].home_position = position;
+    return Append(record);
+  };
+  ASSERT_OK(append_member(1, MakeStamp(1, 5)));
+  ASSERT_OK(Restart());
+  ASSERT_OK(append_member(2, MakeStamp(2, 3)));
+  EXPECT_EQ(store->GetMaxEarlierMemberPosition({2, 2}), MakeStamp(1, 5));
+  ASSERT_OK(append_member(3, MakeStamp(1, 7)));
+  EXPECT_EQ(store->GetMaxEarlierMemberPosition({2, 2}), MakeStamp(1, 7));
+  EXPECT_EQ(store->GetMaxEarlierMemberPosition({2, 3}), MakeStamp(2, 3));
+  EXPECT_EQ(store->GetMaxMemberPosition(2), MakeStamp(2, 3));
+  ASSERT_OK(Restart());
+  EXPECT_GE(store->GetMaxEarlierMemberPosition({2, 2}), MakeStamp(1, 7));
+}
+
 TEST_F(RecordsTest, KeepsTheHighestPositionOfEachPeer) {
   ASSERT_OK(Append(PutPeerPositions{{{1, 10}, {2, 20}, {500, 30}}}));
   ASSERT_OK(Restart());
