@@ -102,7 +102,10 @@ Result<std::optional<ByteVector>> ReadCachedBytes(int descriptor, Extent extent)
 
 // The result is invalid unless `path` leads to `file`.
 FileDescriptor OpenVerifiedFile(const std::string& path, int flags, FileIdentity file) {
-  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC));
+  // Not open: ThreadSanitizer assumes one descriptor table, and its suppression needs the stack of
+  // this call, which a long action displaces.
+  FileDescriptor descriptor(
+      static_cast<int>(::syscall(SYS_openat, AT_FDCWD, path.c_str(), flags | O_CLOEXEC)));
   const std::optional<struct statx> found = QueryAttributes(descriptor.get(), AT_STATX_DONT_SYNC);
   if (!found ||
       FileIdentity{makedev(found->stx_dev_major, found->stx_dev_minor), found->stx_ino} != file)
