@@ -201,6 +201,8 @@ TEST_F(EvictionTest, ACrashOfTheMountEndsAWaitingWrite) {
     // The mount first writes the page back, with a thread of its own.
     return ::pwrite(file.get(), "x", 1, 1) < 0 ? 1 : 0;
   });
+  // A thread of the mount can also wait for a page before the store, which would get SIGBUS.
+  WaitUntilStopped(cluster().FindPid(server).value());
   EXPECT_TRUE(WaitUntil([&] {
     return std::ranges::any_of(ListThreads(mount_id), [](pid_t thread_id) {
       const Result<std::string> function = ReadTextFile(fmt::format("/proc/{}/wchan", thread_id));
