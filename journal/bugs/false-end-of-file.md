@@ -27,6 +27,9 @@ Inflating only for `O_DIRECT` would have left `copy_file_range` wrong. A second 
 
 **A regression, now fixed.** Without ptrace access, `SEEK_END` and `sendfile` gave `EIO` on a file that was opened again after `umount -l` had ended the mount's clone, since the mount could not verify that the earlier inflation had ended.
 It now relies on the reply that precedes the `open`, and sends no notification that would make the kernel discard it. A first attempt accepted only the seek's own reply, which left `sendfile` failing.
+Testing it showed an older bug. Another host's extension inflated such a reader's inode, so one `SEEK_END` gave `EIO`, and the next returned the inflated size for 9 of 40 growing files with release 0.5.0.
+The mount now queries the size instead, and all 160 seeks of the same test were right. That costs a size query for each extension, and leaves the inode uninflated if the mount is then paused.
+A writer's inode is still inflated there: `tests/known_issues/seek_after_lazy_unmount_fails.py` expects its `EIO`.
 
 **Open.** A paused mount still has the old size while the inode cannot be inflated: the host has the file open for appending, has its last page cached, has a lone writer under `ulimit -f`, or is within a millisecond of `SEEK_END`.
 On a read-only mount, `SEEK_END` by a thread outside the PID namespace ends the inflation until the last close.

@@ -223,6 +223,8 @@ TEST_F(UntracedLostWatchTest, AFileThatIsReopenedAfterALazyUnmountHasItsSize) {
   WriteWholeFile(GetSecondPath("sought"), "longer text");
   const FileDescriptor sought(::openat(root.get(), "sought", O_RDONLY));
   EXPECT_EQ(::lseek(sought.get(), 0, SEEK_END), 11);
+  WriteAt(OpenFile(GetSecondPath("sought")), 11, "+");
+  EXPECT_EQ(::lseek(sought.get(), 0, SEEK_END), 12);
   const FileDescriptor copied(::openat(root.get(), "copied", O_RDONLY));
   const FileDescriptor target(::memfd_create("copy", MFD_CLOEXEC));
   EXPECT_EQ(::sendfile(target.get(), copied.get(), nullptr, kUnitSize), 4);

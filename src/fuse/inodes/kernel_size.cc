@@ -10,6 +10,7 @@
 #include "base/scope_exit.h"
 #include "fuse/callers/call_restart.h"
 #include "fuse/callers/caller.h"
+#include "fuse/connection/clone_state.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -26,13 +27,6 @@ constexpr std::size_t kMaxRecentSizeCount = 1024;
 bool IsForReading(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 bool IsForWriting(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 bool IsForAppending(int flags) { return IsForWriting(flags) && (flags & O_APPEND) != 0; }
-
-// Whether the mount had a HiddenMount's clone, and has given it up after a lazy unmount.
-bool HasCloneEnded(const KernelConnection& connection) {
-  const std::weak_ptr<const void>& token = connection.hidden_mount;
-  const std::weak_ptr<const void> empty;
-  return token.expired() && (token.owner_before(empty) || empty.owner_before(token));
-}
 
 }  // namespace
 

@@ -5,6 +5,7 @@
 
 #include "base/scope_exit.h"
 #include "client/extent_list.h"
+#include "fuse/connection/clone_state.h"
 #include "fuse/mount.h"
 #include "fuse/run_on_shard.h"
 #include "protocol/migration_messages.h"
@@ -156,8 +157,11 @@ Task<> ChangeMonitor::RenewPageWatches(FileNode& node, std::vector<ServerId> ser
 
 Task<> ChangeMonitor::CoverSizeChange(std::shared_ptr<FileNode> node) {
   if (node->open_count == 0 || node->is_size_watched()) co_return;
-  // The inflation covers all later extensions too, and needs no server.
-  if (!node->is_exact_size_needed()) co_await node->InflateForUnknownSize();
+  // The inflation covers all later extensions too, and needs no server. Without the clone, it may
+  // be impossible to end.
+  const bool may_inflate =
+      node->kernel_size.writer_count() != 0 || !HasCloneEnded(shard_.mount().connection());
+  if (may_inflate && !node->is_exact_size_needed()) co_await node->InflateForUnknownSize();
   if (node->StaysInflated() && !node->is_exact_size_needed()) co_return;
   ChangeWatch& watch = node->watch;
   const std::uint64_t update_count = watch.size_update_count + (watch.is_updating_size ? 2 : 1);

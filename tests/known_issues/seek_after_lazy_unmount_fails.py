@@ -1,8 +1,6 @@
-"""Trigger: on a mount without ptrace access, a file is opened after `umount -l`, and another mount
-then extends it.
+"""Trigger: on a mount without ptrace access, a file is opened for writing after `umount -l`.
 
-Effect: the next SEEK_END gives EIO. During further extensions, the one after it can return the
-inflated size.
+Effect: the first SEEK_END gives EIO.
 
 Control: the mount has ptrace access.
 """
@@ -17,14 +15,11 @@ from mount_support import WITHOUT_PTRACE, MountCluster, write_file
 def main():
     with MountCluster("--servers", 1) as cluster:
         path = cluster.mount("first", prefix=WITHOUT_PTRACE)
-        second_path = cluster.mount("second") + "/file"
-        write_file(second_path, b"text")
+        write_file(cluster.mount("second") + "/file", b"text")
         root = os.open(path, os.O_RDONLY)
         run_command("fusermount3", "-u", "-z", path)
         time.sleep(3)
-        descriptor = os.open("file", os.O_RDONLY, dir_fd=root)
-        with open(second_path, "ab") as file:
-            file.write(b"more")
+        descriptor = os.open("file", os.O_RDWR, dir_fd=root)
         outcome = get_outcome(os.lseek, descriptor, 0, os.SEEK_END)
         return outcome == "ok", f"SEEK_END: {outcome}"
 
