@@ -6,7 +6,11 @@
 
 **Cause.** Only the other disks of the same host can take a fragment or its parity and keep the group whole, so the rebuild prefers them until they are physically full.
 
-**Partial fix.** A full server now [hands off its own stripes](delegates-fill-after-power-loss.md), and the tester's script passes. It does so only up to the bytes that it has stored for others since its start, so the error returns after its restart.
+**Partial fix.** A full server now [hands off its own stripes](delegates-fill-after-power-loss.md), and the tester's script passes. That is limited to the bytes that it has stored for others since its start, so the error returned after a restart.
+The limit therefore does not apply while the cluster view has a drained disk in the server's domain. With a restart, the script then passed 3 of 3 runs, and failed 1 of 1 without that. As a cost, a narrow file that outgrows such a server can fill its spares.
+
+**What remains.** The copies also take that disk's reserve. If 4 hosts of 2 disks are 75% full, drained and then filled, a lost host's rebuild waits for a deletion in the simulator. From 55%, it ends.
+`rebalance` is unchanged, so it probably still cannot relieve that disk.
 
 **Rejected.** `experiments/drain/spread_copies.patch` gives a drain's copies to other hosts once the preferred disk has 1/16 less spare room than the median.
 The split groups need new parity, and a full-width group of the other hosts can again store it only on that disk. That parity does not count for the handoff, and it takes room.
@@ -18,6 +22,6 @@ The table gives what an open file could still write in the simulator, relative t
 | 4 x 2, 75%, 1 | 157%, patched 122% | 9%, patched 3% | 0%, patched 0% |
 | 4 x 4, 36%, 3 of one host, with larger windows | 147%, patched 95% | 93%, patched 55% | 0%, patched 0% |
 
-It helps in one case, and brings `ENOSPC` earlier in all without a restart. A complete fix would also narrow the new groups, so that their parity can go elsewhere.
+Together with the final handoff, it let that rebuild end. But the further parity puts the other disks of a fuller cluster at their limits: on 6 hosts of 2 disks with `parity2`, a drain at 90% left them at 100% instead of 92%. A complete fix would also narrow the new groups, so that their parity can go elsewhere.
 
-**Test.** `KnownRebuildReserveIssueTest.DrainLeavesTheOtherDiskOfItsHostRoomForAnOpenFile` is an expected failure.
+**Tests.** `RebuildReserveTest.OpenFileGrowsAfterADrainHasFilledTheOtherDiskOfItsHost`, and the expected failure `KnownRebuildReserveIssueTest.ClusterThatIsFilledAfterADrainIsRebuilt`.

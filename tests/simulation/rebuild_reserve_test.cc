@@ -62,6 +62,22 @@ class RebuildReserveTest : public testing::Test {
       size += kFileSize;
     return size;
   }
+  // Fills 4 hosts of 2 disks with the returned file, and drains server 0 onto server 4.
+  TrackedFile& DrainOneOfTwoDisks(double fill_fraction) {
+    config_.server_count = 8;
+    config_.domain_count = 4;
+    scenario_.emplace(config_);
+    scenario_->RunFor(3s);
+    TrackedFile& file = scenario_->CreateFile();
+    const double limit = fill_fraction * GetServer(0).GetStatus().space.capacity_bytes;
+    for (std::uint64_t size = 0; GetServer(0).GetStatus().space.used_bytes < limit;
+         size += kFileSize) {
+      scenario_->Write(file, {size, kFileSize});
+    }
+    scenario_->Run(scenario_->SetEvacuating(0, true));
+    WaitForRebuild(0);
+    return file;
+  }
 
   ClusterConfig config_ = {
       .server_count = 5, .rebuild_delay = 20s, .reserve_policy = ReservePolicy::kAuto};
@@ -371,6 +387,16 @@ TEST_F(RebuildReserveTest, RestartedServersLeaveNewFilesToTheSparesOfALargeFile)
   EXPECT_FALSE(files_.empty());
 }
 
+TEST_F(RebuildReserveTest, OpenFileGrowsAfterADrainHasFilledTheOtherDiskOfItsHost) {
+  TrackedFile& file = DrainOneOfTwoDisks(/*fill_fraction=*/0.55);
+  const std::uint64_t size = scenario_->GetSize(file);
+  RestartServers();  // They forget what they have stored for other shards.
+  const std::uint64_t new_size = AppendUntilFull(file, size);
+  EXPECT_GT(new_size, size + size / 5);
+  GetServer(4).CutPower();
+  EXPECT_EQ(scenario_->Read(file, {0, new_size}).size(), new_size);
+}
+
 using KnownRebuildReserveIssueTest = RebuildReserveTest;
 
 // An expected failure: a server knows the additions only since its start.
@@ -389,24 +415,21 @@ TEST_F(KnownRebuildReserveIssueTest, LargerReserveOfOldFilesSurvivesARestart) {
   test::ExpectKnownFailure(is_kept, /*failure=*/false, /*success=*/true);
 }
 
-// An expected failure: the other disk of the host gets all copies, since they keep the groups
-// whole.
-TEST_F(KnownRebuildReserveIssueTest, DrainLeavesTheOtherDiskOfItsHostRoomForAnOpenFile) {
-  config_.server_count = 8;
-  config_.domain_count = 4;
-  scenario_.emplace(config_);
-  scenario_->RunFor(3s);
-  TrackedFile& previous = scenario_->CreateFile("/previous");
-  const std::uint64_t capacity = GetServer(0).GetStatus().space.capacity_bytes;
-  std::uint64_t size = 0;
-  for (; GetServer(0).GetStatus().space.used_bytes < 0.55 * capacity; size += kFileSize)
-    scenario_->Write(previous, {size, kFileSize});
-  TrackedFile& next = scenario_->CreateFile("/next");
-  scenario_->Run(scenario_->SetEvacuating(0, true));
-  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(0));
-  RestartServers();  // They forget what they have stored for other shards.
-  test::ExpectKnownFailure(AppendUntilFull(next, 0) > size / 5, /*failure=*/false,
-                           /*success=*/true);
+// An expected failure: the drain has taken the reserve of the other disk of its host.
+TEST_F(KnownRebuildReserveIssueTest, ClusterThatIsFilledAfterADrainIsRebuilt) {
+  config_.rebuild_delay = 2s;
+  DrainOneOfTwoDisks(/*fill_fraction=*/0.75);
+  for (int round = 0; round < 2; ++round) {
+    scenario_->RunFor(10s);  // The servers report their shortage.
+    FillCluster();
+  }
+  CutPowerOfDomain(1);
+  scenario_->RunFor(20s);
+  const auto is_rebuilt = [&](ServerId id) {
+    return scenario_->GetView().FindServer(id)->shard.is_rebuilt;
+  };
+  test::ExpectKnownFailure(std::ranges::all_of(scenario_->ListDomain(1), is_rebuilt),
+                           /*failure=*/false, /*success=*/true);
 }
 
 // An expected failure: only the three spares of a file with one stripe can take its data.

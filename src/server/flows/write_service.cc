@@ -2,12 +2,21 @@
 
 #include <algorithm>
 
+#include "server/membership/membership.h"
+
 namespace stripeflow {
 namespace {
 
 // The last part of the capacity is for the fragments that find no delegate.
 constexpr std::uint64_t kRoomMarginDivisor = 64;
 constexpr std::size_t kMaxExistenceCheckCount = 4096;
+
+// Then server `id` has the drained disk's data and parity, which no count since its start covers.
+bool HasDrainedNeighbor(const ClusterView& view, ServerId id) {
+  return std::ranges::any_of(view.servers, [&](const ServerInfo& server) {
+    return server.shard.is_evacuating && server.id != id && view.ShareFailureDomain(server.id, id);
+  });
+}
 
 }  // namespace
 
@@ -78,7 +87,9 @@ bool WriteService::DecideDisplacement(const WriteRequest& request) {
       resources_.delegated_size + context.redundancy.GetStatistics().copied_bytes;
   settled_size_ = std::clamp(settled_size_ + freed_size,
                              foreign_size - std::min(foreign_size, used_size), foreign_size);
-  if (settled_size_ == foreign_size || !request.allows_bypass || !LacksRoom(request)) return false;
+  if (!request.allows_bypass || !LacksRoom(request)) return false;
+  if (settled_size_ == foreign_size)
+    return HasDrainedNeighbor(context.membership.view(), context.server_id);
   settled_size_ += request.byte_count;
   return true;
 }
