@@ -153,6 +153,7 @@ replaced mechanisms that had caused several:
 - [What the fixes after 0.5.0 cost](costs-after-0.5.0.md)
 - [Release 0.5.0 on 107 machines](machines-0.5.0.md)
 - [The main job on 107 machines, after 0.5.0](machines-after-0.5.0.md)
+- [512 servers on 107 machines, nearly full](machines-nearly-full.md)
 - [Failover and the host engine on 64 machines](machines-0.3.0.md)
 - [64 servers and 4,000 processes on separate machines](full-fan-in.md)
 

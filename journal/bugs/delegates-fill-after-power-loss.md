@@ -18,6 +18,13 @@ It does so only up to the bytes that it has stored for other shards, or a narrow
 
 In the plans that still fail, the disks that we looked at all end above 88%. Narrower groups have probably taken the margin then.
 
+On the machines, the same faults then left 97 servers at 100%, and the checkpoint succeeded.
+
+**Two regressions of the first version,** found by model-run tests of the change. The full home pulled every such stripe back, into its rebuild reserve: when idle, and in passes. Limiting only the former was not enough.
+And data of other shards counted long after its deletion, so a narrow file did fill its spares. Every byte that the disk frees now lowers the count, which errs on the side of `ENOSPC`.
+
+**Cost.** A cluster with a drained disk can now be filled evenly to its limit. The rebuild of a host then lacked room in 1 of 6 runs. Before, writes failed at 65%.
+
 **Limit.** The count of bytes is in memory, so a server that restarts after it has filled hands off nothing.
 
-**Test.** `DisplacedStripeTest.FullDelegatesHandOffTheirOwnStripes`.
+**Test.** `DisplacedStripeTest`.
