@@ -144,6 +144,7 @@ replaced mechanisms that had caused several:
 - [Checking the promises in a deterministic simulator](simulation.md)
 - [The history checker on real processes](history-checker.md)
 - [The checks that were relaxed after a failing run](relaxed-checks.md)
+- [The suite under the sanitizers](sanitizers.md)
 - [How `stripeflow bench` measures](benchmark-method.md)
 - [Baseline](baseline.md)
 - [Figures of release 0.2.0](figures-0.2.0.md)
