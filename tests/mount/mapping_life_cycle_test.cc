@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/sendfile.h>
 #include <sys/uio.h>
 
 #include <future>
@@ -75,6 +76,42 @@ TEST_F(MappedFileTest, MunmapAfterCloseKeepsTheStoresAndAnotherMountsWrites) {
     write.get();
     text[kSize - 2] = text[kSize - 1] = stored_letter;
     ASSERT_TRUE(WaitUntil([&] { return ReadAt(other_, 0, kSize) == text; }, 30s)) << letter;
+  }
+}
+
+// The kernel zeroes the bytes past its size in each write-back of the last page.
+TEST_F(MappedFileTest, AFaultAndAWriteBackOfTheLastPageKeepAConcurrentExtension) {
+  constexpr std::size_t kSize = 400;
+  WriteAt(other_, 0, "w");
+  SharedMapping mapping(file_, kPageSize, kReadWrite);
+  {
+    const std::jthread stores = RunRepeatedly([&] {
+      ::madvise(mapping.data(), kPageSize, MADV_PAGEOUT);
+      mapping.Store(0, "w");
+      EXPECT_EQ(mapping.Synchronize(), 0);
+    });
+    for (std::size_t size = 1; size < kSize; ++size) {
+      WriteAt(other_, static_cast<off_t>(size), "w");
+      ASSERT_EQ(mapping.GetText()[size], 'w') << "size=" << size;
+    }
+  }
+  EXPECT_EQ(ReadAt(other_, 0, kPageSize), std::string(kSize, 'w'));
+}
+
+// The sendfile gives the front inode a page, which each write drops before it updates the mapping.
+TEST_F(MappedFileTest, AReadOnlyMappingShowsItsHostsWritesWhileTheLastWritableHandleCloses) {
+  WriteAt(file_, 0, std::string(2 * kPageSize, 'o'));
+  file_ = OpenFile(GetPath("file"), O_WRONLY);
+  SharedMapping mapping(OpenFile(GetPath("file"), O_RDONLY), kPageSize, PROT_READ);
+  const FileDescriptor target = OpenFile("/dev/null", O_WRONLY);
+  const std::jthread opens = RunRepeatedly([&] {
+    const FileDescriptor file = OpenFile(GetPath("file"));
+    EXPECT_EQ(::sendfile(target.get(), file.get(), nullptr, 1), 1);
+  });
+  for (int round = 0; round < 600; ++round) {
+    const auto letter = static_cast<char>('a' + round % 26);
+    WriteAt(file_, 0, {&letter, 1});
+    ASSERT_EQ(mapping.GetText()[0], letter) << "round=" << round;
   }
 }
 

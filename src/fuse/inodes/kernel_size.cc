@@ -289,19 +289,25 @@ std::uint64_t KernelSize::RecordFinalReply(pid_t thread_id, std::uint64_t size) 
 }
 
 std::optional<std::uint64_t> KernelSize::LimitPageRead(pid_t thread_id, Extent extent,
-                                                       std::uint64_t data_size) {
-  if (data_size == extent.size && (is_inflated() || extent.end() <= page_limit_)) return data_size;
+                                                       std::uint64_t data_size, bool is_writable) {
+  const std::uint64_t limit = is_writable ? std::min(page_limit_, size_) : page_limit_;
+  if (data_size == extent.size && (is_inflated() || extent.end() <= limit)) return data_size;
   has_read_last_page_ = true;
   ++last_page_read_count_;
   const bool is_shrinking =
       update_ == Update::kRefresh || (!is_exact_ && lock_holder_ != LockHolder::kNone);
   if (MayBeInflated() || is_shrinking) return std::nullopt;
   // The kernel may zero the bytes past its size at any time, and they would count as stored.
-  const std::uint64_t size = std::clamp(page_limit_, extent.offset, extent.end()) - extent.offset;
+  const std::uint64_t size = std::clamp(limit, extent.offset, extent.end()) - extent.offset;
   if (data_size < size) return std::nullopt;
-  if (page_limit_ == size_) reading_thread_id_ = thread_id;
+  if (limit == size_) reading_thread_id_ = thread_id;
   has_incomplete_page_ |= data_size > size;
   return size;
+}
+
+Task<> KernelSize::WaitForRaise(Extent extent) {
+  while (pending_raise_.size != 0 && pending_raise_.offset < extent.end())
+    co_await state_changed_.Wait();
 }
 
 Task<> KernelSize::RaiseSize() {
@@ -530,10 +536,12 @@ Task<> KernelSize::StoreSize(std::uint64_t size) {
   if (size <= size_) co_return;
   const Extent added{size_, size - size_};
   SetSize(size);
+  pending_raise_ = added;
   const auto raise_size = [inode = GetInode(), size] {
     return inode.DiscardPendingReplies() && inode.RaiseSize(size);
   };
   Task<bool> update = RunUpdate(Update::kRaise, size, raise_size, [this, added](bool is_raised) {
+    pending_raise_ = {};
     if (!is_raised) spdlog::warn("cannot raise the kernel's size of file={}", file_);
     if (std::exchange(has_incomplete_page_, false)) updates_.Spawn(pages_.Update(added));
   });

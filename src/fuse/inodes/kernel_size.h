@@ -132,9 +132,12 @@ class KernelSize {
 
   // A read of `extent` by `thread_id` for the page cache has returned `data_size` bytes. Returns
   // how many of them the reply has, or nullopt if the inode is larger than they say, since it would
-  // then show zeros.
+  // then show zeros. The kernel zeroes the bytes past the inode's size in each write-back, so
+  // `is_writable` pages get none of a coming raise. Await WaitForRaise directly before for those.
   std::optional<std::uint64_t> LimitPageRead(pid_t thread_id, Extent extent,
-                                             std::uint64_t data_size);
+                                             std::uint64_t data_size, bool is_writable);
+  // Returns when the inode has the part of size() that is in `extent`. It waits for no page.
+  Task<> WaitForRaise(Extent extent);
 
   // Makes the inode's size at least that of the file, not counting its inflation.
   Task<> RaiseSize();
@@ -215,6 +218,7 @@ class KernelSize {
   bool is_exact_ = false;
   std::uint64_t inflated_size_ = 0;  // The latest, or 0 if the inode is certainly not inflated.
   std::uint64_t page_limit_ = 0;  // Where cached pages end: `size_`, or the size of a coming raise.
+  Extent pending_raise_;          // The bytes that `size_` includes, and the inode may not yet.
   // The other sizes that the holder of the inode's lock may have seen, apart from inflated ones.
   std::set<std::uint64_t> recent_sizes_;
   bool has_unrecorded_sizes_ = false;

@@ -37,6 +37,11 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::uint64_t handle_id, 
   const auto is_current = [&] {
     return !transfer->is_outdated && (is_backing_read || blocker.AreStoresBlocked(extent, block));
   };
+  const auto limit_read = [&](std::uint64_t data_size) -> Task<std::optional<std::uint64_t>> {
+    const auto is_writable = [&] { return is_backing_read && node->mapped_pages.KeepsPages(); };
+    if (is_writable()) co_await kernel_size.WaitForRaise(extent);
+    co_return kernel_size.LimitPageRead(thread_id, extent, data_size, is_writable());
+  };
   while (!size || !is_current()) {
     if (transfer->is_outdated || size) transfer->deadline = shard.loop().Now() + (timeout *= 2);
     transfer->is_outdated = false;
@@ -49,14 +54,14 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::uint64_t handle_id, 
     }
     SF_CO_ASSIGN_OR_RETURN(const ByteView data,
                            co_await ReadData(shard.link(), node->file, extent, buffer.get()));
-    size = kernel_size.LimitPageRead(thread_id, extent, data.size());
+    size = co_await limit_read(data.size());
     if (size) continue;
     block.reset();
     kernel_size.RecordReader(thread_id);
     SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize(kernel_size));
     if (is_lowered) {
       // If the file has grown since the read, the read is repeated.
-      size = kernel_size.LimitPageRead(thread_id, extent, data.size());
+      size = co_await limit_read(data.size());
     } else if (is_backing_read ||
                (!node->backing.is_attached() && !node->IsBeingWritten(start_time))) {
       // A short reply lowers the inode too, unless the kernel ignores it because of a write. splice

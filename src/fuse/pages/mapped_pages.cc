@@ -107,7 +107,6 @@ void MappedPages::Clear() {
   unchecked_read_count_.reset();
   has_stores_ = false;
   copied_end_ = 0;
-  extension_ = {};
 }
 
 Task<Status> MappedPages::WriteBack(KernelPages::Transfer& transfer, ByteView data) {
@@ -392,6 +391,7 @@ Promise<bool> MappedPages::StartUpdate(Extent extent, std::optional<ServerId> ho
 
 Task<> MappedPages::RunUpdates(Extent extent, std::optional<ServerId> home, Promise<bool> done) {
   const std::uint64_t clear_count = clear_count_;
+  const bool has_copies = KeepsPages();
   const std::vector<KernelPages::TransferPtr> transfers = node_.pages.ListTransfers(extent);
   for (const KernelPages::TransferPtr& transfer : transfers) {
     if (node_.pages.IsBackingRead(*transfer)) co_await node_.pages.WaitForRead(transfer);
@@ -405,7 +405,7 @@ Task<> MappedPages::RunUpdates(Extent extent, std::optional<ServerId> home, Prom
   const auto run_update = [&](std::size_t index) { return RunUpdate(parts[index]); };
   co_await ForEachConcurrently(parts.size(), kMaxUpdateCount, run_update);
   // A read-only mapping keeps its pages, which have lost their copies.
-  if (clear_count_ != clear_count) co_await node_.pages.Discard(extent);
+  if (!has_copies || clear_count_ != clear_count) co_await node_.pages.Discard(extent);
   done.Set(true);
 }
 
