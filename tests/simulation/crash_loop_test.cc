@@ -1,4 +1,5 @@
 #include "simulation/failover_fixture.h"
+#include "support/known_failure.h"
 
 // Server 1 dies again soon after each restart.
 namespace stripeflow::simulation {
@@ -109,6 +110,19 @@ TEST_F(NarrowFileCrashLoopTest, ServerReturnsOnceItsRebuildHasStalled) {
     CrashAndRestart();
     SF_EXPECT_OK(scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 90s)));
   }
+}
+
+// A known issue. See journal/bugs/crash-loop-prevents-rebuild.md.
+TEST_F(NarrowFileCrashLoopTest, WriteDoesNotWaitForTheRebuildOfARunningServer) {
+  for (int count = 0; count < 2; ++count) scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  for (int round = 0; round < 2; ++round) {
+    CrashAndRestart();
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 10s)));
+  }
+  CrashAndRestart();
+  const Status status = scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 10s));
+  test::ExpectKnownFailure(status.code(), /*failure=*/ETIMEDOUT, /*success=*/0);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
+#include "support/known_failure.h"
 
 namespace stripeflow::simulation {
 namespace {
@@ -93,6 +94,18 @@ TEST_P(FullDiskTest, WriteSucceedsImmediatelyBeforeADeletion) {
   scenario.RunFor(200ms);
   SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
   SF_EXPECT_OK(scenario.Wait(write));
+}
+
+// A known issue. See journal/bugs/write-after-unlink-gets-enospc.md.
+TEST_P(FullDiskTest, WriteSucceedsBeforeADeletionThatTakesASecond) {
+  FullDiskScenario scenario(GetParam());
+  const std::uint64_t size = scenario.FillWithLiveData(scenario.CreateFile());
+  TrackedFile& file = scenario.CreateFile("/new");
+  const auto write =
+      scenario.Start(scenario.client().Write(file, {{0, size * 8 / 10}}, kLongTimeout));
+  scenario.RunFor(1s);
+  SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
+  test::ExpectKnownFailure(scenario.Wait(write).code(), /*failure=*/ENOSPC, /*success=*/0);
 }
 
 TEST_P(FullDiskTest, WriteSucceedsImmediatelyAfterATruncate) {

@@ -97,6 +97,30 @@ TEST_F(KnownAvailabilityIssueTest, PoolsThatFormBesideAnAbsentHostEachTolerateAL
   ExpectKnownBug(!IsActing(other->id));
 }
 
+// The server that starts a region's pass early is chosen among all, not among those of the file.
+TEST_F(KnownAvailabilityIssueTest, OverwrittenDataOfANarrowFileIsFreedAtAQuarterOfTheFreeSpace) {
+  config_ = {.server_count = 8, .redundancy = Redundancy::kNone};
+  config_.store.capacity = 4 * kMiB;
+  scenario_.emplace(config_);
+  TrackedFile& file = scenario_->CreateFile("/narrow", /*stripe_count=*/1);
+  ServerNode& home = scenario_->GetHome(file, 0);
+  const std::uint64_t region_size = config_.scan_page_size / 2 * config_.chunk_size;
+  const auto measure_max_used_bytes = [&](std::uint64_t region) {
+    std::uint64_t max_used_bytes = 0;
+    for (int count = 0; count < 200; ++count) {
+      scenario_->Write(file, {region * region_size, 4 * kStripeSize});
+      scenario_->RunFor(10ms);
+      max_used_bytes = std::max(max_used_bytes, home.GetStatus().space.used_bytes);
+    }
+    scenario_->RunFor(1min);
+    return max_used_bytes;
+  };
+  std::set<std::uint64_t> peaks;
+  for (std::uint64_t region = 0; region < config_.server_count; ++region)
+    peaks.insert(measure_max_used_bytes(region));
+  ExpectKnownBug(*peaks.rbegin() > 1.3 * *peaks.begin());
+}
+
 // A call of 6 units is one group on 8 domains, and two on 7.
 TEST_F(KnownAvailabilityIssueTest, CheckpointWithTwoParitiesFitsAfterTheLossOfAHost) {
   constexpr std::uint64_t kCallSize = 6 * kStripeSize;

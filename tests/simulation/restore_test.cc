@@ -322,6 +322,17 @@ TEST_F(RestoreTest, ATruncateThatOnlyALostDiskHadAppliedBlocksNoLaterCall) {
   test::ExpectKnownFailure(status.code(), /*failure=*/ETIMEDOUT, /*success=*/0);
 }
 
+// A known issue: the watermark stays below the ids that a newer backup may have.
+TEST_F(RestoreTest, TheServersDropTheTombstonesOfLaterDeletions) {
+  Start();
+  Restore();
+  ExpectIntactDuringAndAfterRepair();
+  const FileId first_id = scenario_->CreateFile("/temporary").id();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/temporary", kNoName, kLongTimeout)));
+  DeleteManyFiles();
+  test::ExpectKnownFailure(GetWatermark(0) > first_id, /*failure=*/false, /*success=*/true);
+}
+
 TEST_F(RestoreTest, AnAbsentServerLearnsOfADeletionBelowTheWatermarks) {
   Start();
   // The repair gives server 1 the size mark, so it could answer a read alone.

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenario.h"
+#include "support/known_failure.h"
 
 // Times are virtual, so these tests can bound them on any machine.
 namespace stripeflow::simulation {
@@ -138,6 +139,19 @@ TEST_F(SlowEtcdScenarioTest, OpenFileWorksDuringABurstOfTruncates) {
   SetEtcdLatency(200ms);
   ExpectOpenFileToWorkFor(25s);
   EXPECT_GT(truncate_count_, 10'000);
+}
+
+// A known issue: the services limit their operations, although this etcd has no limit.
+TEST_F(SlowEtcdScenarioTest, RateOfTruncatesGrowsWithTheRanks) {
+  constexpr std::size_t kRankCount = 1000;
+  TaskScope ranks;
+  StartTruncates(kRankCount, ranks);
+  SetEtcdLatency(500ms);
+  scenario_.RunFor(10s);
+  truncate_count_ = 0;
+  scenario_.RunFor(20s);
+  // Each of 10 ranks makes 17 in that time.
+  test::ExpectKnownFailure(truncate_count_ > 8 * kRankCount, /*failure=*/false, /*success=*/true);
 }
 
 }  // namespace

@@ -26,6 +26,15 @@ class MountCluster(Cluster):
     def mount(self, name, *options, **keywords):
         return super().mount(name, "--threads", "2", *options, **keywords)
 
+    def pause_mount(self, path):
+        """Returns once all threads of the mount have stopped."""
+        process = dict(self.mounts)[path]
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+
+    def resume_mount(self, path):
+        dict(self.mounts)[path].send_signal(signal.SIGCONT)
+
     def run_repeatedly(self, function):
         """Calls `function` in a child process until it raises or the cluster stops."""
         pid = os.fork()

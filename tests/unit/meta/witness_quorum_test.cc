@@ -113,6 +113,15 @@ TEST_F(WitnessQuorumTest, AClientDoesNotReturnToAServiceThatReachesNoWitness) {
   }
 }
 
+// A known issue. See journal/bugs/mount-returns-to-cut-off-service.md.
+TEST_F(WitnessQuorumTest, TheFirstChangeDoesNotWaitForAServiceThatReachesNoWitness) {
+  StartWitnesses({10ms, 10ms, 10ms});  // They call only service 0.
+  client_->meta.SelectService(1);
+  const TimePoint start_time = simulator_.Now();
+  EXPECT_TRUE(Create("/new", FileType::kDirectory).ok());
+  test::ExpectKnownFailure(simulator_.Now() - start_time > 4s, /*failure=*/true, /*success=*/false);
+}
+
 TEST_F(WitnessQuorumTest, AChangeIsNotAcknowledgedByAMinority) {
   StartWitnesses({60min, 10ms, 60min});
   EXPECT_EQ(CreateDirectory(), ETIMEDOUT);
@@ -479,6 +488,14 @@ TEST(WitnessSetTest, NoFailureDomainDecidesAlone) {
 
 TEST(WitnessSetTest, ASilentMajorityMayHideAChangeEvenIfItIsRebuilt) {
   EXPECT_TRUE(MayHideChange({0, 1, 2}, {.silent_ids = {0, 1}, .rebuilt_ids = {0, 1}}));
+}
+
+// A known issue. Witnesses 0 and 1 are a majority, so they may be the only ones that saved a
+// change.
+TEST(WitnessSetTest, ARebuiltWitnessAndAnEmptiedOneOfThreeMayHideAChange) {
+  WitnessStates states{.silent_ids = {0}, .rebuilt_ids = {0}};
+  states.stale_ids = {1};
+  test::ExpectKnownFailure(MayHideChange({0, 1, 2}, states), /*failure=*/false, /*success=*/true);
 }
 
 TEST(WitnessSetTest, WithTwoParitiesNoTwoOfFourDomainsAreAMajority) {
