@@ -191,6 +191,8 @@ Independent model-run reviews compared these edits with the earlier tests.
 | Eight scripts in `tests/known_issues/` | Deleted with the fixes of their bugs. | Each of those commits adds plain tests. The reviewer compared only their names. |
 | `StalledRebalanceTest` | It replaces a script that allowed 8 s, and allows 100 s and the exit statuses 0 and 1. | **Weaker** for the time: the command now exits after 10 s, and the old one needed 10 minutes. It also checks the files. |
 | `LeasesLast...SevenSeconds...` | A new test that failed at 64 s, at the first barrier of the event log, and was shortened to 45 s. | It covers only an idle event log. The failure is a known issue. No test bounds the rate of lease extensions, which the reworded I29 allows to overlap. |
+| `SeeksSucceedAfterALazyUnmount` | After one failure, it opened a new file in each round. | That **avoided a real bug**. The bug is [fixed](bugs/false-end-of-file.md), the test is restored, and `AFileThatIsReopenedAfterALazyUnmountHasItsSize` failed without the fix. |
+| `AnInterruptedCallFailsTheJobUnlessItIsRepeated` | A repeated `pread` and `open` must give 74 instead of 0. The case with a write between two reads is gone, and a repetition with other bytes is new. | Justified, and stricter about a wrong 0: the old rule hid an ignored read, and release 0.5.0 gives 74 too. The `pread` case implies the removed one and the deleted script. But those two assertions now pin a [known wrong 74](bugs/repeated-call-fails-job.md), and no case repeats an `fsync`. |
 
 ## The checks that were still weak
 

@@ -8,4 +8,7 @@
 
 **Why it is not fixed.** Each rename would need a size query, and a checkpoint of 100,000 files renames each. A clock that never steps back would freeze all times instead. Asking only while a service has seen a step is the likely fix.
 
+**What was tried.** After a `link`, the mount set the change time again if it knew of a later write (`experiments/mount_answers/change_time_after_link.patch`). That fixed the test's case, in which the same mount has just called `stat`.
+A link by a mount that had never queried the file still left the time as it was, so it was not merged. `rename` and `unlink` were not tried.
+
 **Test.** `ClockStepTest` expects the failure.

@@ -11,6 +11,8 @@ does not show whether a close is the last one. Only `flock` allowed for that.
 conflicting lock of that kind, as `flock` does. No request lets the mount delay the last `close` itself, so a
 release that takes longer than that still shows as a conflict.
 
+Delaying every `FUSE_FLUSH` would not help, since the kernel sends the release only after that reply. A lock whose release is late thus looks the same to other hosts as one that a duplicate of the descriptor still holds.
+
 **Cost:** A refused `fcntl` lock takes one more read, and 250 ms if an open file description lock is in the
 way.
 

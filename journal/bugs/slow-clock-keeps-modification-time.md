@@ -32,6 +32,9 @@ Also rejected:
 **Limits:** Within 0.2 s the times have no order, as within a tick on ext4. And if the write's servers have restarted since the `stat`, and those with the later time are silent,
 nothing that the writer can reach knows of it. It would have to wait for servers that it does not use.
 
+Without the writer's tolerance (`experiments/mount_answers/no_time_tolerance.patch`), `AWriteAdvancesATimeThatIsSlightlyAhead` no longer shows the bug. But a write after a size query from a host whose clock leads by 50 ms then queries the file's other servers.
+In the simulator, with parity and two of those paused, it took 253 ms instead of 3. That breaks the promise that a paused server delays only its own requests, with clocks that are normal, so it was not merged.
+
 **Cost:** See [the wall clock](../wall-clock.md#cost).
 
 **Tests:** `FileTimeTest` and `WriteTimeTest`.
