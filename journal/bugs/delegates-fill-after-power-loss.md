@@ -23,7 +23,8 @@ On the machines, the same faults then left 97 servers at 100%, and the checkpoin
 **Two regressions of the first version,** found by model-run tests of the change. The full home pulled every such stripe back, into its rebuild reserve: when idle, and in passes. Limiting only the former was not enough.
 And data of other shards counted long after its deletion, so a narrow file did fill its spares. Every byte that the disk frees now lowers the count, which errs on the side of `ENOSPC`.
 
-**Cost.** A cluster with a drained disk can now be filled evenly to its limit. The rebuild of a host then lacked room in 1 of 6 runs. Before, writes failed at 65%.
+**A third regression is open.** After a drain on 4 hosts of 2 disks, clients can now fill all disks, and with `--keep` past their limits, to 37 MiB instead of 28. The delegates probably borrow for the full home as if it lagged.
+If the cluster is filled until `ENOSPC` and then loses a host, its rebuild lacked room in 5 of 18 runs, and in none of 9 without the handoff. We kept the fix, since the earlier `ENOSPC` failed running jobs from 46% full without any fault.
 
 **Limit.** The count of bytes is in memory, so a server that restarts after it has filled hands off nothing.
 

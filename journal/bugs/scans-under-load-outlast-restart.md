@@ -13,6 +13,8 @@ A server used about 60 s of CPU time, on an eighth of a core. A profile on one m
 
 **Fix.** The store keeps that bound for each incarnation of a home, in memory, and a scan uses those of the requester's earlier incarnations. The search already ignored the others. Files without the requester are dropped before it.
 
+On the machines, the scans then took about 4 minutes, and the restart succeeded.
+
 **Limit.** The cost still grows with the product of peers and recent files.
 
 **Test.** `RecordsTest.BoundsTheMemberPositionsOfEarlierIncarnations` covers the bound. No test counts a scan's searches.
