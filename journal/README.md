@@ -155,6 +155,7 @@ replaced mechanisms that had caused several:
 - [Release 0.5.0 on 107 machines](machines-0.5.0.md)
 - [The main job on 107 machines, after 0.5.0](machines-after-0.5.0.md)
 - [512 servers on 107 machines, nearly full](machines-nearly-full.md)
+- [The last independent check after 0.5.0](independent-check-after-0.5.0.md)
 - [Failover and the host engine on 64 machines](machines-0.3.0.md)
 - [64 servers and 4,000 processes on separate machines](full-fan-in.md)
 

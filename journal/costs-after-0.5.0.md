@@ -60,3 +60,19 @@ The same for bce46e49, on a quieter host. Other tenants took 43 s from the last 
 | `rm -r`, files a second | 242, 215, 206 | 195, 233, 182 |
 
 The median of strided writes is 5% and 11% below that of 0.5.0 in the two comparisons, which was not profiled. These workloads do not use write-behind, so they leave out the cost of the [write intents](bugs/killed-mount-loses-checkpoint.md).
+
+The same for the last code, a3829981. Other tenants took 17 to 61 s from the runs of 0.5.0, and 6 to 21 s from the others.
+
+| Workload | 0.5.0 | a3829981 |
+|---|--:|--:|
+| `pwrite` of 4 MiB, % | 87.4, 90.1, 88.3 | 90.9, 89.5, 89.6 |
+| Strided writes of 47,008 bytes, % | 44.7, 48.7, 49.4 | 49.8, 54.7, 47.4 |
+| 128 ranks, writes of 128 KiB, % | 57.5, 61.2, 61.6 | 60.9, 59.1, 60.8 |
+| A lone write of 4 KiB, ms | 1.50, 1.42, 1.38 | 1.30, 1.20, 1.43 |
+| Small files created a second | 534, 595, 599 | 651, 644, 650 |
+| Small files read a second | 650, 870, 696 | 1,609, 1,551, 1,584 |
+| `ls -l`, files a second | 501, 557, 507 | 1,067, 1,147, 1,118 |
+| Uncapped writes of 4 MiB, MiB/s | 4,055, 4,562, 4,212 | 4,482, 4,281, 4,218 |
+| Uncapped reads, MiB/s | 6,017, 6,435, 6,318 | 6,191, 5,863, 5,862 |
+
+Uncapped reads are 7% slower. The loss of strided writes did not repeat. No workload here uses mappings, so the cost of their fixes is unknown.
